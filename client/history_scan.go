@@ -40,6 +40,8 @@ type historyScan struct {
 	// earlier is the progress of an earlier search, until this one continues it. writeTime is zero unless this one stores its own.
 	earlier   *searchProgress
 	writeTime time.Time
+	// allowsStale is set unless the walk may conclude that a nonce is pruned. Consecutive nonces prove any other result, also in a halt.
+	allowsStale bool
 }
 
 // scanPosition is the state of a walk through the sender's final transfers, newest first. Their nonces are
@@ -100,6 +102,7 @@ func (s *Sender) runScan(ctx context.Context, extendScan func(*historyScan)) err
 		extendScan(scan)
 		// Only a nonce that every endpoint states to precede its history is pruned. One that is down may be the archive.
 		isPruned := !scan.writeTime.IsZero() && s.nonces.Recorded < s.nonces.Passed
+		scan.allowsStale = !isPruned
 		s.mutex.Unlock()
 		defer s.closeReplacedPayments(scan.endNonce)
 		endpoints := s.client.endpoints.listEndpoints(api.RoleProducer)
@@ -152,7 +155,7 @@ func (s *Sender) walkHistory(ctx context.Context, scan *historyScan, endpoints [
 			}
 			hasUsedCursor = hasUsedCursor || position.cursor != ""
 			next, err = requestVerified(ctx, s.client, endpoints, s.client.pageTimer, countReceipts, func(ctx context.Context, endpoint *Endpoint) (*scanPosition, error) {
-				return s.scanPage(ctx, endpoint, position, scan.firstNonce)
+				return s.scanPage(ctx, endpoint, position, scan.firstNonce, scan.allowsStale)
 			})
 		}
 		if next != nil {
@@ -191,8 +194,8 @@ func (s *Sender) recordSearchProgress(scan *historyScan) {
 }
 
 // scanPage returns the next position, together with an error if the endpoint's history cannot reach firstNonce.
-func (s *Sender) scanPage(ctx context.Context, endpoint *Endpoint, position *scanPosition, firstNonce uint64) (*scanPosition, error) {
-	page, err := s.client.readPaymentPage(ctx, endpoint, s.address, position.cursor, scanPageSize)
+func (s *Sender) scanPage(ctx context.Context, endpoint *Endpoint, position *scanPosition, firstNonce uint64, allowsStale bool) (*scanPosition, error) {
+	page, err := s.client.readPaymentPage(ctx, endpoint, s.address, position.cursor, scanPageSize, allowsStale)
 	if err != nil {
 		return nil, err
 	}

@@ -65,9 +65,12 @@ func (c *Client) ListPayments(ctx context.Context, address protocol.Address, cur
 	return nil, cmp.Or(err, ctx.Err())
 }
 
-// readPaymentPage never returns a stale page, because the search for a nonce's transfer concludes from what a page lacks.
-func (c *Client) readPaymentPage(ctx context.Context, endpoint *Endpoint, address protocol.Address, cursor string, limit int) (*PaymentPage, error) {
-	list, err := endpoint.ListAccountTransactions(ctx, address, cursor, limit)
+func (c *Client) readPaymentPage(ctx context.Context, endpoint *Endpoint, address protocol.Address, cursor string, limit int, allowsStale bool) (*PaymentPage, error) {
+	listTransactions := endpoint.ListAccountTransactions
+	if allowsStale {
+		listTransactions = endpoint.ListAccountTransactionsAllowingStale
+	}
+	list, err := listTransactions(ctx, address, cursor, limit)
 	if err != nil {
 		return nil, err
 	}

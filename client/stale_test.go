@@ -64,3 +64,15 @@ func TestStaleAnswerYieldsToAnyLaterBlock(t *testing.T) {
 		t.Errorf("the read gave %v and %v, expected ErrOlderBlock", account, err)
 	}
 }
+
+func TestNewStoreFindsAPaidOrderInAHalt(t *testing.T) {
+	f := newFixture(t)
+	paid, err := f.openSender(client.SenderOptions{}).Send(f.ctx, newRequest("order-1", 5))
+	f.requireSuccess(err)
+	f.SetHalted(true)
+	serveStale(func(*api.Account) {}, f.Producers...)
+	f.config.Store = &client.MemoryStore{}
+	if found, err := f.openSender(client.SenderOptions{}).Send(f.ctx, newRequest("order-1", 5)); err != nil || found.ID != paid.ID || found.Receipt == nil {
+		t.Fatalf("the payment is %+v with %v, expected the receipt of transfer %s", found, err, paid.ID)
+	}
+}

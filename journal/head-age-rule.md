@@ -46,7 +46,8 @@ Both clients send `allow_stale` on the first request and treat a marked answer a
 A strict request followed by a second pass would double the requests of every phone in a halt. The mark also tells a client whose clock is behind about a halt, which was an open bug.
 
 A stale account may set a nonce. That is as safe as before, since any endpoint could always serve an old proof: a nonce executes once, and expiry needs a proof at or above the expiry number.
-Two reads conclude from absence, and stay strict: the history search for a nonce's transfer, and a transaction lookup.
+Two reads conclude from absence, and stay strict: a history search that may take a nonce for pruned, and a transaction lookup.
+At first every search was strict, so in a halt a new store got no receipt for a paid order, and the advice to pass `--new-id`. Consecutive nonces prove the other searches, whatever a page's age.
 
 ## What still uses heartbeats
 

@@ -169,3 +169,13 @@ test('a stale answer yields to any later block, and pays no order twice', async 
   serveStale(network, oldBlock, 'producer1');
   await assert.rejects((await network.openClient()).getAccount(SENDER), (error) => !(error instanceof OldTimestampError));
 });
+
+test('a new storage finds a paid order in a halt', async () => {
+  const network = new MockNetwork();
+  const paid = await (await openWallet(network)).send(REQUEST);
+  const wallet = await openWallet(network);
+  network.isHalted = true;
+  serveStale(network, network.latestBlock, 'producer0', 'producer1');
+  const found = await wallet.send(REQUEST);
+  assert.deepEqual([found.state, found.receipt?.id], ['final', paid.receipt?.id ?? 'no receipt']);
+});

@@ -33,7 +33,7 @@ export type EndpointPage = Omit<HistoryPage, 'hasPredecessor'>;
 interface PageRequest extends RequestOptions {
   cursor: string;
   limit: number;
-  /** A search for a nonce's transfer never sets it, because it concludes from what a page lacks. */
+  /** A search that may conclude that a nonce is pruned must not set it. */
   allowStale?: boolean;
   /** Selects the transfers to verify and return. Each other block saves a pairing. */
   isSelected?: (transfer: UnsignedTransfer) => boolean;

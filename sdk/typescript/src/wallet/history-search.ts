@@ -58,6 +58,7 @@ export async function searchHistory(client: LightClient, store: PaymentStore, ad
   interruptedSearches.delete(store);
   /** Reads from `cursor` until the search is complete or the history ends. `isFromNewest` says that `endpoint` has served all pages before `cursor`. */
   const readPages = async (endpoint: Endpoint, options: RequestOptions, cursor: string | undefined, isFromNewest: boolean) => {
+    const allowStale = !needsPruningLimits && !pruningLimits.has(endpoint);
     let previousPosition: bigint | undefined;
     const onLastPosition = (position: bigint) => {
       requireValid(position < (previousPosition ?? Infinity), 'a page does not advance');
@@ -69,7 +70,7 @@ export async function searchHistory(client: LightClient, store: PaymentStore, ad
     };
     try {
       do {
-        const requestPage = () => readHistoryPage(client.verifier, endpoint, address, { ...options, cursor: cursor ?? '', limit: MAX_HISTORY_PAGE_LENGTH, isSelected: observeTransfer, onLastPosition }).catch(noteFailure);
+        const requestPage = () => readHistoryPage(client.verifier, endpoint, address, { ...options, cursor: cursor ?? '', limit: MAX_HISTORY_PAGE_LENGTH, allowStale, isSelected: observeTransfer, onLastPosition }).catch(noteFailure);
         const { receipts, nextCursor, firstNumber } = await (cursor === undefined ? requestPage() : retryLaterPage(requestPage, options.signal));
         await store.saveReceipts(receipts);
         coveredNonces = receipts.map(({ transfer }) => transfer.nonce).reduce(addNonce, coveredNonces);
