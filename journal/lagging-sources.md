@@ -45,3 +45,8 @@ A dishonest producer can send the notice and no shard. That remains a known issu
 | Read the rankings again for the takeover | A host that had just changed its home was left out, as if the new home had served it |
 
 One test also showed that a host with only small buckets timed out while its relays forwarded large ones. Its latency is now at least the time of the bytes that it needs less than the mean, at 1 Gbit/s.
+
+## A side finding in ordering
+
+The extra messages changed the random delays of `TestSlowFinalityAndLeaderChangesFailNoRead`, which then failed. When latency jumped from 1 to 300 ms, the
+proposal timeout followed the median of old samples, so two consecutive heights needed four and three rounds. A height that needs more rounds than faulty leaders explain now discards the samples.

@@ -56,6 +56,9 @@ func (t *Table) ObserveProposal(delay time.Duration) {
 // ObserveSeal records the time from a block being due to its seal in the first round.
 func (t *Table) ObserveSeal(delay time.Duration) { t.sealDelays.addSample(delay) }
 
+// ResetTimeout discards the samples, as at the start. After a sudden rise of latency, their median would fail rounds for several heights.
+func (t *Table) ResetTimeout() { t.proposalDelays, t.sealDelays, t.timeout = nil, nil, t.maxTimeout }
+
 // GetTimeout returns the time after which the proposal of a small block is late.
 func (t *Table) GetTimeout() time.Duration { return t.timeout }
 
