@@ -87,6 +87,8 @@ func (r *Receiver) acceptManifest(block *incomingBlock, message *arrival) bool {
 	if list == nil {
 		return false
 	}
+	// A manifest that was pulled before the block's own timeout does not show that the shards are lost.
+	isOverdue := message.IsRepair && block.manifestPulls.pullCount > 0 && r.history.computeTimeout(&block.progress) <= r.getIdleTimeout()
 	block.descriptorList, block.hasHomeManifest = list, message.sender == block.home
 	if block.progress.remoteDelay = 0; message.Manifest.HasRemoteSources {
 		block.progress.remoteDelay = r.Homes.GetQuorumRoundTrip()
@@ -100,7 +102,7 @@ func (r *Receiver) acceptManifest(block *incomingBlock, message *arrival) bool {
 	block.progress.size = block.getMeanSize(blockSize)
 	block.manifestSender, block.progress.latency = message.sender, block.manifestPulls.getLatency(message)
 	for _, current := range block.fetches {
-		if current.isOverdue = message.IsRepair && block.manifestPulls.pullCount > 0; current.root != list.roots[current.bucket] {
+		if current.isOverdue = isOverdue; current.root != list.roots[current.bucket] {
 			current.assembly = assembly{root: list.roots[current.bucket]}
 		}
 	}

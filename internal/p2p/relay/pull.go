@@ -41,10 +41,14 @@ func (s *pullState) startPullIfDue(now, timeout time.Duration) bool {
 	if s.getDeadline(timeout) > now+timeout/16 {
 		return false
 	}
+	s.recordPull(now)
+	return true
+}
+
+func (s *pullState) recordPull(now time.Duration) {
 	if s.pullCount, s.lastPullTime = s.pullCount+1, now; s.pullCount == 1 {
 		s.firstPullTime = now
 	}
-	return true
 }
 
 // getLatency measures a repair from the first pull, because a latency that included a timeout would lengthen the next.
@@ -61,7 +65,8 @@ func (r *Receiver) checkTimeouts(block *incomingBlock) {
 	now, timeout := r.Loop.Elapsed(), r.history.computeTimeout(&block.progress)
 	pull := r.pullBuckets
 	if block.descriptorList == nil {
-		pull = r.pullManifest
+		// The manifest precedes the home's shards, so it needs no time for the block's bytes.
+		pull, timeout = r.pullManifest, min(timeout, r.getIdleTimeout())
 	}
 	if deadline := pull(block, now, timeout); deadline < math.MaxInt64 {
 		block.cancelTimer = r.Loop.After(deadline-now, func() { r.checkTimeouts(block) })
@@ -87,7 +92,11 @@ func (r *Receiver) pullBuckets(block *incomingBlock, now, timeout time.Duration)
 		if current.result != nil {
 			continue
 		}
-		if current.startPullIfDue(now, timeout) {
+		isIdle := r.computeIdleDeadline(&block.progress, &current.pullState, now) <= now
+		if isIdle {
+			current.recordPull(now)
+		}
+		if isIdle || current.startPullIfDue(now, timeout) {
 			sources := []wire.Peer{r.selectProducer(block, current, current.pullCount-1)}
 			for index := 1; index < routedSourceCount && r.isRoutedPull(&current.pullState); index++ {
 				sources = append(sources, r.selectProducer(block, current, current.pullCount-1+index))
@@ -97,7 +106,7 @@ func (r *Receiver) pullBuckets(block *incomingBlock, now, timeout time.Duration)
 				pulls.addFetch(current, source)
 			}
 		}
-		nextDeadline = min(nextDeadline, current.getDeadline(timeout))
+		nextDeadline = min(nextDeadline, current.getDeadline(timeout), r.computeIdleDeadline(&block.progress, &current.pullState, now))
 	}
 	r.sendPulls(block, pulls)
 	return nextDeadline

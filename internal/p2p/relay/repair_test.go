@@ -127,3 +127,24 @@ func TestTimeoutAdaptsWithinOneBlockToLinksThatSlowDown(t *testing.T) {
 	cluster.runBlocks(3)
 	cluster.requireHostRatio(1.05)
 }
+
+// The hosts predict a timeout of over two seconds from a slow block. Some of their pulls go to the faulty producers.
+func TestWithheldShardsOfALargeBlockAreRepairedWithinFewIdleTimes(t *testing.T) {
+	options := newClusterOptions()
+	options.hostCount, options.bucketCount, options.isProcessorFree = 60, 8, true
+	options.getPayloadSize = func(int) int { return 400_000 }
+	cluster := newCluster(t, options)
+	setHostDelay := func(delay time.Duration) {
+		for _, m := range cluster.machines[cluster.producerCount:] {
+			m.extraDelay = delay
+		}
+	}
+	setHostDelay(time.Second)
+	cluster.runBlock()
+	setHostDelay(0)
+	cluster.isFaulty[3], cluster.isFaulty[4] = true, true
+	cluster.dropFaultyShards()
+	if duration, limit := cluster.runBlock(), 5*maxIdleTime; duration > limit {
+		t.Errorf("the block took %s of simulated time, expected at most %s", duration, limit)
+	}
+}

@@ -20,6 +20,9 @@ const (
 	minRate        = 1 << 20
 	// A host that needs less than the mean still waits while its relays forward other buckets, at maxRate at best.
 	maxRate = 128 << 20
+	// Once half of the bytes have arrived, the rest is also overdue after maxIdleTime, plus a round trip, without any
+	// shard. No queue explains such a pause, and it exceeds one TCP retransmission. This bounds the timeout of a large block.
+	maxIdleTime = 300 * time.Millisecond
 	// assumedTransactionSize, a typical transaction with its part of the multiproof, applies until the manifest arrives.
 	assumedTransactionSize = 1000
 )
@@ -36,6 +39,8 @@ type progress struct {
 	isMeasured bool
 	// remoteDelay is how much later than the others the shards of a distant producer may arrive.
 	remoteDelay time.Duration
+	// arrivalTime is that of the latest useful shard.
+	arrivalTime time.Duration
 }
 
 func (p *progress) addExpected(size int) {
@@ -46,7 +51,7 @@ func (p *progress) addExpected(size int) {
 // recordProgress notes that message has brought gain bytes of a bucket.
 func (r *Receiver) recordProgress(p *progress, current *fetch, message *arrival, gain int) {
 	current.missingSize, p.missingSize = current.missingSize-gain, p.missingSize-gain
-	if p.isMeasured {
+	if p.arrivalTime = r.Loop.Elapsed(); p.isMeasured {
 		return
 	}
 	if !r.Directory.IsProducer(message.sender) {
@@ -55,6 +60,18 @@ func (r *Receiver) recordProgress(p *progress, current *fetch, message *arrival,
 	if p.latency = max(p.latency, current.getLatency(message)); p.forwardedSize >= p.missingSize {
 		r.history.addSample(p)
 	}
+}
+
+func (r *Receiver) getIdleTimeout() time.Duration { return maxIdleTime + r.Homes.GetQuorumRoundTrip() }
+
+// computeIdleDeadline returns the time at which a fetch is overdue unless another shard of the block arrives. Before half
+// of the bytes have, that only schedules the next check. The idle time doubles with every pull after the first.
+func (r *Receiver) computeIdleDeadline(p *progress, state *pullState, now time.Duration) time.Duration {
+	idleTime := r.getIdleTimeout() << min(max(state.pullCount-1, 0), 8)
+	if 2*p.missingSize > p.neededSize {
+		return now + idleTime
+	}
+	return max(p.arrivalTime, state.startTime, state.lastPullTime) + idleTime
 }
 
 // latencyHistory holds the latest sampleCount measured blocks, oldest first.
