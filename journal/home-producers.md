@@ -125,4 +125,5 @@ alternating runs, the last vote arrived after 11.0, 10.7 and 10.6 ms before, and
 | A miss when half of the bytes needed a pull | 10% of the hosts that dropped shards moved a host to another home |
 | Relays from one offset in each group | Adjacent hosts relayed all shards of a bucket. One seed of 16 lost a whole bucket, and the offset is pseudorandom again |
 
-Independent choices balance the relays slightly worse than the common plan did: the busiest of 150 forwards 2.05 times the mean, where the test allowed 2.
+Independent choices balance the relays slightly worse than the common plan did: the busiest of 150 forwards 2.05 times the mean, where the test allows 2.
+Placing the largest uploads first, not the largest payloads, restored that limit: 1.89 to 1.99 in ten seeds, against 1.96 to 2.05.

@@ -34,14 +34,26 @@ A dishonest producer can send the notice and no shard. That remains a known issu
 |---|---|---|
 | Seal to quorums, after two blocks in which all suspected it, ms | 1,148 | 668 |
 | The same with that producer dead | 693 | Not run |
-| Pulls from hosts | 20,318 | 587 |
+| Pulls from hosts | 20,318 | 587 to 1,258 |
 | Rejected shards | 54 | 0 |
+
+## Bounded timeouts
+
+A timeout is 2.5 times the latency of half of a host's bytes, so for a large block each failed pull cost seconds. If it exceeds 600 ms, a host that has half of its bytes now
+also pulls after 300 ms, plus a round trip, without any shard. The manifest is pulled after that time too.
+
+| Model | Before, ms | After, ms |
+|---|---|---|
+| Two producers announce and withhold, and hosts predict a slow block (`TestWithheldShardsOfALargeBlockAreRepairedWithinFewIdleTimes`) | 3,914, with the early manifest pull | 636 |
+| 100 hosts of 20 Mbit/s, 10,000 transfers, 30% paused, median | 2,241 | 1,472 |
+| The same, healthy | 732 | 722 |
 
 ## What failed
 
 | Attempt | Outcome |
 |---|---|
 | Presume a producer missing after one miss | With 1% packet loss, a retransmitted notice caused duplicates in two blocks, and hosts received 1.06 times their bytes |
+| Pull after 300 ms without a shard, whatever the timeout | In a first block all hosts pulled at once, their short timeouts expired in that burst, and producers sent 3 to 7 copies instead of 2 |
 | Read the rankings again for the takeover | A host that had just changed its home was left out, as if the new home had served it |
 
 One test also showed that a host with only small buckets timed out while its relays forwarded large ones. Its latency is now at least the time of the bytes that it needs less than the mean, at 1 Gbit/s.

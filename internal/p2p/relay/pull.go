@@ -92,7 +92,7 @@ func (r *Receiver) pullBuckets(block *incomingBlock, now, timeout time.Duration)
 		if current.result != nil {
 			continue
 		}
-		isIdle := r.computeIdleDeadline(&block.progress, &current.pullState, now) <= now
+		isIdle := r.computeIdleDeadline(&block.progress, &current.pullState, now, timeout) <= now
 		if isIdle {
 			current.recordPull(now)
 		}
@@ -106,7 +106,7 @@ func (r *Receiver) pullBuckets(block *incomingBlock, now, timeout time.Duration)
 				pulls.addFetch(current, source)
 			}
 		}
-		nextDeadline = min(nextDeadline, current.getDeadline(timeout), r.computeIdleDeadline(&block.progress, &current.pullState, now))
+		nextDeadline = min(nextDeadline, current.getDeadline(timeout), r.computeIdleDeadline(&block.progress, &current.pullState, now, timeout))
 	}
 	r.sendPulls(block, pulls)
 	return nextDeadline

@@ -86,10 +86,6 @@ func (p *push) planFirstDraw() {
 	for bucket := range targets {
 		targets[bucket].Bucket = uint32(bucket)
 	}
-	// Placing the largest buckets first balances the relays best.
-	slices.SortStableFunc(targets, func(first, second wire.Committee) int {
-		return cmp.Compare(len(p.block.sources[second.Bucket].data.Payload), len(p.block.sources[first.Bucket].data.Payload))
-	})
 	p.planCommittees(targets)
 	for _, host := range p.ownHosts {
 		p.deliveries[host].hasManifest = p.subscriptions[host].Ranking.FindFirst(p.earlierProducers) != p.self
@@ -100,22 +96,36 @@ func (p *push) planFirstDraw() {
 func (p *push) planCommittees(targets []wire.Committee) {
 	sourceCount := min(p.block.copyCount, len(p.Producers))
 	maxGroupCount := maxBudgetFactor * p.block.copyCount / sourceCount
-	for _, target := range targets {
-		bucket := &p.block.sources[target.Bucket]
-		if len(bucket.shards) == 0 {
-			continue
-		}
-		members := p.listNewHosts(target)
+	for _, target := range p.listRecipients(targets) {
+		bucket, members := &p.block.sources[target.bucket], target.hosts
 		for index := range bucket.shards {
 			shard := &bucket.shards[index]
-			order := p.sourceOrders[(int(target.Bucket)*len(bucket.shards)+index)%len(p.sourceOrders)]
+			order := p.sourceOrders[(int(target.bucket)*len(bucket.shards)+index)%len(p.sourceOrders)]
 			meshHosts, leaves := p.filterRecipients(members, order, sourceCount)
 			p.planLeaves(shard, p.splitGroups(leaves, bucket.copyCount, maxGroupCount))
 			for _, group := range p.splitGroups(meshHosts, bucket.copyCount, maxGroupCount) {
-				p.addRoute(shard, p.chooseRelay(group, hashShardIndex(target.Bucket, index), len(shard.Data)*(len(group)-1)), group)
+				p.addRoute(shard, p.chooseRelay(p.listCandidates(group, members), hashShardIndex(target.bucket, index), len(shard.Data)*(len(group)-1)), group)
 			}
 		}
 	}
+}
+
+// recipientList holds the hosts that need a bucket for one committee.
+type recipientList struct {
+	bucket uint32
+	hosts  []int
+}
+
+// listRecipients omits the buckets without shards. It puts the largest uploads first, which balances the relays best.
+func (p *push) listRecipients(targets []wire.Committee) (lists []recipientList) {
+	for _, target := range targets {
+		if len(p.block.sources[target.Bucket].shards) > 0 {
+			lists = append(lists, recipientList{target.Bucket, p.listNewHosts(target)})
+		}
+	}
+	getUploadSize := func(list recipientList) int { return len(p.block.sources[list.bucket].data.Payload) * len(list.hosts) }
+	slices.SortStableFunc(lists, func(first, second recipientList) int { return cmp.Compare(getUploadSize(second), getUploadSize(first)) })
+	return lists
 }
 
 // hashShardIndex returns a pseudorandom index, because hosts with adjacent indexes often fail together.
@@ -162,6 +172,15 @@ func (p *push) filterRecipients(hosts []int, order homes.Ranking, sourceCount in
 		}
 	}
 	return meshHosts, leaves
+}
+
+// listCandidates returns the possible relays of group. If none of its hosts works, they are the committee's other members,
+// so that a falsely suspected host still gets the shard.
+func (p *push) listCandidates(group, members []int) []int {
+	if len(group) == 1 || slices.ContainsFunc(group, func(host int) bool { return p.isWorking[host] }) {
+		return group
+	}
+	return slices.DeleteFunc(slices.Clone(members), func(host int) bool { return p.isLeaf[host] })
 }
 
 // chooseRelay adds uploadSize to the least loaded working host of group, and returns it. Ties go to the first from the

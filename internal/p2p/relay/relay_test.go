@@ -130,15 +130,15 @@ func TestRelaysForwardSimilarAmounts(t *testing.T) {
 	hosts := cluster.machines[cluster.producerCount:]
 	mean := int(sumMachines(hosts, func(m *machine) int { return m.sentSize })) / len(hosts)
 	for _, m := range hosts {
-		// Producers choose independently, so a host may get two routes. One is the mean, give or take the committee's size.
-		if m.sentSize > 2*mean*11/10 {
+		if m.sentSize > 2*mean {
 			t.Errorf("peer %d forwarded %d bytes, and the mean is %d", m.self, m.sentSize, mean)
 		}
 	}
 }
 
 func TestLargeBucketsLeaveForwardingQuotaForSmallOnes(t *testing.T) {
-	for _, largeStride := range []int{2, 12} {
+	// The budget allows two copies of six large buckets. Of a single one, each of the 8 homes sends a copy to its hosts.
+	for largeStride, copyCount := range map[int]float64{2: 2, 12: 8} {
 		options := newClusterOptions()
 		options.hostCount, options.checkersPerHost, options.bucketCount, options.settings = 64, 3, 12, NewDefaultSettings()
 		options.getPayloadSize = func(bucket int) int {
@@ -150,7 +150,7 @@ func TestLargeBucketsLeaveForwardingQuotaForSmallOnes(t *testing.T) {
 		cluster := newCluster(t, options)
 		cluster.runBlock()
 		cluster.requireNoPulls()
-		cluster.requireProducerRatio(cluster.getBudgetRatio())
+		cluster.requireProducerRatio(1.05 * copyCount)
 	}
 }
 
@@ -177,11 +177,6 @@ func TestUnresponsiveHostsAreNotChosenAsRelays(t *testing.T) {
 			}
 		}
 		cluster.runBlock()
-		for _, receiver := range cluster.receivers {
-			if !cluster.distributors[receiver.Homes.GetHome()].isResponsive(receiver.Self) {
-				receiver.statistics = Statistics{} // Its group may have no responsive host.
-			}
-		}
 		cluster.requireNoPulls()
 	})
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -66,7 +67,11 @@ func (r *Receiver) getIdleTimeout() time.Duration { return maxIdleTime + r.Homes
 
 // computeIdleDeadline returns the time at which a fetch is overdue unless another shard of the block arrives. Before half
 // of the bytes have, that only schedules the next check. The idle time doubles with every pull after the first.
-func (r *Receiver) computeIdleDeadline(p *progress, state *pullState, now time.Duration) time.Duration {
+func (r *Receiver) computeIdleDeadline(p *progress, state *pullState, now, timeout time.Duration) time.Duration {
+	// All hosts become idle at once, so a short timeout would expire while the relays serve that burst of pulls.
+	if timeout < 2*r.getIdleTimeout() {
+		return math.MaxInt64
+	}
 	idleTime := r.getIdleTimeout() << min(max(state.pullCount-1, 0), 8)
 	if 2*p.missingSize > p.neededSize {
 		return now + idleTime
