@@ -82,3 +82,16 @@ On 16 shared cores, `fallback-storm` recovered to a p99 of 1,151 to 1,255 ms aga
 | With a long inclusion delay, two hung producers delayed a payment until their requests timed out | Go counts a held request only until it is due, while it does not poll. TypeScript, which always polls, fails over once blocks pass the transfer by | Early polls in Go, which a long delay has so far avoided |
 | A new connection could evict a scraper's idle one, and the full node then refused the scraper | The first 8 connections that read `/metrics` are never evicted | Spare slots for probes: at `accept` the request may not have arrived, or is encrypted |
 | A stream restarted its count of `max_blocks` every 500 ms | The last block is fixed at the start of the wait | |
+
+## Open: a small sender in a flood on a slow network
+
+A devnet of 4 producers, 2 hosts and a gateway shared 2 cores of a busy machine, under `bench --rate 30000 --duration 15s --timeout 10s`. Each `wallet send` started about 6 s into the flood.
+
+| Build | Through the gateway | With producers and hosts | Runs |
+|---|---|---|---|
+| 0.3.0 | 2.2 to 3.9 s | 1.9 to 7.9 s | 3 |
+| Admission by delay, and shedding | 18 to 23 s | 5.7 to 13.6 s | 4 |
+| Also exempting a gateway's requests from the arrival queue (not kept) | 12 to 23 s | 6.1 to 12.4 s | 3 |
+
+Wrong guess: that producers shed the gateway's batches. Most were admitted, behind 110,000 to 125,000 executable transfers that are selected by age, while the backlog limit stayed at its assumed 240,000.
+The probable cause is that lagging verification limits the blocks but not the backlog. Untried: derive the backlog limit from the block limit, or reserve a part of each block for small requests.
