@@ -135,3 +135,27 @@ func TestHomeOfEveryHostSendsABoundedMultipleOfItsBudget(t *testing.T) {
 		}
 	}
 }
+
+// The faulty hosts outnumber the others of three homes and state no round trip, so they are those homes' preferred relays.
+func TestFaultyRelaysGainLittleByChoosingFewHomes(t *testing.T) {
+	for _, uploadMbit := range []int{1, 8} {
+		measureMean := func(isConcentrated bool) time.Duration {
+			cluster := newRegionalCluster(t, uploadMbit)
+			cluster.runBlocks(sampleCount)
+			cluster.markFaultyHosts(30)
+			cluster.dropFaultyShards()
+			dropShards := cluster.alter
+			cluster.alter = func(sender wire.Peer, message wire.Message) wire.Message {
+				if _, isProbe := message.(*wire.HomeProbe); isProbe && isConcentrated && cluster.isFaulty[sender] {
+					return &wire.HomeProbe{Ranking: homes.NewDefaultRanking(int(sender)%3, cluster.producerCount)}
+				}
+				return dropShards(sender, message)
+			}
+			cluster.scheduler.RunFor(3 * time.Second)
+			return cluster.runBlocks(10)
+		}
+		if spread, concentrated := measureMean(false), measureMean(true); concentrated > spread*3/2 {
+			t.Errorf("with upload_mbit %d a block took %s of simulated time, and %s with faulty relays in every home", uploadMbit, concentrated, spread)
+		}
+	}
+}
