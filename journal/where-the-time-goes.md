@@ -132,3 +132,7 @@ received 1.9 to 3.9 Gbit/s in three runs. So the link explains 160 to 320 ms. Th
 **Across regions, home producers moved the wait.** At 20,000/s, hosts have their buckets 42 ms after the header, against 75, and the remote site no longer dominates them. The time from the median vote to the certificate grew from 36 to 43, and the seal came 13 later,
 with the slow producer. So finality gained only 13. The p99 of 2,839 belongs to one site, whose generator sent up to 1.5 s late; the other sites had 668 to 1,282, which is also worse than 0.3.0's 468, and is unexplained.
 At 5,000/s ordering is 76 of the 135 ms to a certificate, so the stable leader comes next. The last tenth of the hosts are there half in the remote site.
+
+## After the takeover of a lagging producer's shards
+
+**Question.** The model of [lagging-sources.md](lagging-sources.md) showed 1.15 s where the machines took 6.4. Is the stall gone at full size with a producer that is slowed on purpose, and was the p99 at 20,000 phones/s the machines' noise?
