@@ -95,3 +95,6 @@ A devnet of 4 producers, 2 hosts and a gateway shared 2 cores of a busy machine,
 
 Wrong guess: that producers shed the gateway's batches. Most were admitted, behind 110,000 to 125,000 executable transfers that are selected by age, while the backlog limit stayed at its assumed 240,000.
 The probable cause is that lagging verification limits the blocks but not the backlog. Untried: derive the backlog limit from the block limit, or reserve a part of each block for small requests.
+
+Deriving the backlog limit from the block limit was then tried, with two such devnets side by side on a machine that also ran fault scenarios. Through the gateway a payment took 1.7, 6.8 and 6.3 s without the change, and 2.6, 1.9 and 3.3 s with it.
+With all endpoints it took 1.8, 7.0 and 7.0 s, and 2.6, 1.8 and 7.3 s. Neither build showed the 20 s, and the receipts of the flood varied tenfold between runs, so the change was not kept. It needs a quiet machine, and a check that it refuses no sustainable step.
