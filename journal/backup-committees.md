@@ -115,5 +115,6 @@ Three smaller changes came with it. Each has a test, and none was measured alone
 - The expected hosts are those that were timely within the fewest recent blocks that give a pool quorum. Before, a few late hosts on top of 30% absent ones turned the prediction off.
 - A backup's votes are one batch. Twice as many backups, each split over idle workers, had raised a 30 ms block to 32. Raising only the batch limit gave 31, and one batch 28.
 
-**At full size it did not show the gain.** In the one run ([where-the-time-goes.md](where-the-time-goes.md)), with one producer also losing 58% of its CPU time, the certificate came 150 ms after the median vote, so most blocks still took a second round.
-This simulation has one producer. Eight predict from eight views.
+**At full size it did not show the gain.** In the one run ([where-the-time-goes.md](where-the-time-goes.md)), with one producer also losing 58% of its CPU time, the certificate came 150 ms after the median vote.
+I took that for a second round, which was wrong: a pool quorum needed 96% of the running hosts ([lagging-sources.md](lagging-sources.md)). A later run had a receipt p99 of 1,257 ms, against 1,309 before.
+The margin stays because of the simulation, but it costs hosts about half again as many backups, and deserves an alternating run at full size.

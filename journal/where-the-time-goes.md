@@ -119,7 +119,7 @@ A stage's last machine counts only those that recorded the stage, so a later sta
 | | 200,000/s | 1,386,408 receipts of 3.2 million; 1,445,490 refused and 368,102 timed out. The median block held 87,680 |
 | `lan`, 100 ms | 120,000/s | 96% of four generators' transfers final within 8 s, with a median of 3,125. The median block held 44,079, every 683 ms |
 | `regional`, 50 ms | 50,000/s in batches | 437 / 757, from four generators |
-| | 20,000/s in batches; a producer killed and 30% of the hosts paused | 826, and **one block took 7 s**. The others took 450 to 550 to a certificate |
+| | 20,000/s in batches; a producer killed and 30% of the hosts paused | 826, and **6.4 s without a block**. The others took 450 to 550 to a certificate |
 
 **The chain no longer collapses.** Blocks carry 80,000 to 88,000 transfers/s whether 100,000 or 200,000 are offered. Admitted transfers still wait too long: the timeouts above are misses of the rule's own target.
 
@@ -136,3 +136,40 @@ At 5,000/s ordering is 76 of the 135 ms to a certificate, so the stable leader c
 ## After the takeover of a lagging producer's shards
 
 **Question.** The model of [lagging-sources.md](lagging-sources.md) showed 1.15 s where the machines took 6.4. Is the stall gone at full size with a producer that is slowed on purpose, and was the p99 at 20,000 phones/s the machines' noise?
+
+One run of each on a third set of machines, with `regional` links and 50 ms blocks, at the commit "Restore the relay's limits for balance and for falsely suspected hosts". No transfer was refused, timed out or answered wrongly.
+Again a hypervisor took CPU time: 28 to 31% of one producer's and of one gateway's in the first two runs.
+
+| | 5,000 phones/s | 20,000 phones/s | The same; a producer paused 30% of the time | 20,000/s in batches; a producer killed and 30% of the hosts paused | The same; another producer paused 60% of the time |
+|---|---|---|---|---|---|
+| Receipt p50 / p99 | 230 / 622 | 381 / 1,503 | 425 / 1,005 | 643 / 1,257 | 846 / 3,756 |
+| The same for 0.3.0 | 325 / 645 | 355 / 468 | | 610 / 1,309 | |
+| P99 of the worst 10 s; its target | 659; 200 | 1,917; 240 | 1,012; 300 | 1,335; 500 | 4,035 |
+| Longest time without a block | 535 | 1,084 | 675 | 662 | 2,161 |
+| **Half / 90% / last machine** | | | | | |
+| Producers have the seal | 76 / 94 / 94 | 99 / 127 / 127 | 108 / 128 / 128 | 158 / 164 / 164 | 156 / 204 / 204 |
+| Hosts have the header | 82 / 99 / 154 | 110 / 130 / 216 | 120 / 143 / 234 | 179 / 200 / 274 | 196 / 214 / 254 |
+| Hosts have their buckets | 96 / 118 / 182 | 177 / 234 / 363 | 188 / 230 / 350 | 279 / 335 / 400 | 294 / 340 / 489 |
+| Hosts have voted | 103 / 125 / 240 | 183 / 230 / 352 | 191 / 234 / 353 | 288 / 343 / 449 | 300 / 352 / 454 |
+| Producers have the certificate | 133 / 161 / 161 | 211 / 243 / 243 | 216 / 237 / 237 | 413 / 430 / 430 | 444 / 542 / 542 |
+| Idle %, producers' and hosts' machines | 48, 71 | 39, 55 | 42, 56 | 44, 62 | 49, 68 |
+
+**The long stall did not recur**, but a slow producer on top of those faults still costs 2.2 s. A deliberate pause is not the same fault as stolen time, and one run cannot exclude a rare stall.
+
+**At 5,000/s the slow producer is the p99.** All eight gaps of over 230 ms are heights whose first leader was that producer. It is skipped for at most 3 s, so it misses a turn again every few seconds.
+
+**At 20,000 phones/s nothing has improved, and the tail is worse than that of 0.3.0 in all three runs**: 2,839, 1,503 and 1,005 against 468. Each of the three had a slow producer and a slow gateway or generator, and the run of 0.3.0 is not known to have had one,
+so noise is not excluded. But the first 10 s had a p99 of 860 to 950 in four sites while no block took over 450, which points at the gateways, and load shedding is new there. The gain of home producers in the buckets' arrival, 42 ms after the header in the second table,
+is also missing here, at 67. The next run should alternate both releases on one set of machines.
+
+**Early backups gained nothing that shows**: 1,257 against 1,309. A pool quorum needs 96% of the running hosts, and blocks grow to 3,900 transfers, so the slowest hosts' buckets set the time, and not a second round.
+
+### One machine, alternating
+
+32 AMD EPYC cores without AVX-512, so the verifier is the portable one. Release 0.3.0 alternated with 6b73607, which lacks the takeover. The cores were 85% busy.
+
+| Receipt p50 / p99, three runs | 0.3.0 | 6b73607 | CometBFT, to a verified result |
+|---|---|---|---|
+| `run-local regional 50ms 5000`, all sites | 304 / 493, 240 / 335, 238 / 340 | 222 / 313, 213 / 297, 222 / 309 | |
+| The first site | 290 / 471, 223 / 300, 222 / 303 | 210 / 283, 201 / 272, 209 / 287 | 175 / 224, 175 / 225, 180 / 231 |
+| `scripts/benchmark 5000 20s --block-interval 15ms` | 40 / 65, 40 / 77, 41 / 76 | 39 / 61, 40 / 75, 41 / 72 | |
