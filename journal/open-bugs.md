@@ -1,6 +1,6 @@
 # Untried leads and gaps in the checks
 
-The README's [known issues](../docs/known-issues.md) list each open cause with its expected-failure test. This file has what lacks such a test.
+The [known issues](../docs/known-issues.md) list each open cause with its expected-failure test. This file has what lacks such a test.
 
 ## Untried leads
 
@@ -8,13 +8,17 @@ The README's [known issues](../docs/known-issues.md) list each open cause with i
 
 - Replacing every host's disk removes the buckets that a recent backup needs, without a warning.
 - By reading, after a halt that is longer than `bucket_retention_minutes`, the next block expires the buckets that a recent backup needs.
-- By reading, a clock that is set back between two tabs' first watches lets the later one skip payments.
-- A producer that only followed an instance, and alone built and lost its certificate, can still confirm the old head.
-- Seen once: a producer behind a growing inbound delay served balances that were 3.6 s old while it was ready. A steady delay is untried.
+- A batch row that has an unquoted thousands separator and also lacks its ID is misread ([csv-rows-misread.md](csv-rows-misread.md)).
+- `findVoidEpoch` takes the latest epoch for a void whose parent is unknown. That is unsafe once a node has two epochs ([epoch-seams.md](epoch-seams.md)).
 - A rolled-back signing record together with two seals, a stop statement, a captured committee, and the loss of all producers' disks within a height are outside every simulated seed.
 
 ### Could halt, hang or refuse
 
+- At full size, the p99 at 20,000 phones/s was worse than that of 0.3.0 in three runs ([where-the-time-goes.md](where-the-time-goes.md)).
+- A gateway at three times its capacity lets many phones time out unrefused, probably in the kernel's accept queue. Over HTTPS a shed connection is only closed.
+- The Go `SendBatch` still resubmits after a partial refusal, and only `bench` uses `stream=true`. `bench` waits until its timeout for another client's unfunded transfers.
+- Connections to upstreams can still use up a gateway's files, and a batch pays nothing over a slow uplink.
+- By reading, a leader with a slow clock causes brief refusals of reads at intervals above about 3 s, and a command's last error message can block on a full standard error.
 - If most producers restart after a long halt and at most a third reaches a pool quorum, blocks are slow and their timestamps early. Producers that are 55 s and 80 s ahead together may stall some blocks for 20 s.
 - A certificate more than 64 numbers after an invalid final block, with no headers between them, still refuses the successor.
 - The 16 certificates that a host fetches for a deadline may evict its recent ones and delay a vote.
