@@ -86,3 +86,18 @@ Chains of five dependent transfers with 1 s blocks have a p99 of 1,061 ms, again
 
 `BenchmarkBlock` with 125,000 pending on 4 contended cores holds the exclusive lock for 2.0 µs a transfer, and 1.8 with the recipients' counters prefetched. The trie reads, 2 µs, are outside it.
 The event loop used 0.2 µs of CPU time a transfer at 60,000/s. Its earlier 3.0 µs was wall time on saturated cores. JSON decoding is 5 µs of the generator's 27, and about 1% of the whole network's cost, so it stays.
+
+## Alternating with release 0.3.0
+
+Three runs of each on a quiet machine of 32 AMD EPYC cores without AVX-512, at 2702a12. So the vector verifier has no part in these gains.
+
+| Case | 0.3.0 | Now |
+|---|---|---|
+| `scripts/benchmark 60000 20s`, audited: final per second | 31,647, 31,548, 32,298 | 38,630, 41,808, 41,579 |
+| Its receipt p50, s | 18.0, 15.9, 14.6 | 6.3, 6.2, 8.1 |
+| Its receipt p99, s | 29.8, 27.6, 26.2 | 25.0, 18.8, 24.2 |
+| Its finality p50, ms | 769, 746, 732 | **1,567, 1,571, 1,528** |
+| One sender, 400,000 in 2 s: receipts | 101,600, 78,400, 81,984 | 400,000 each time, with a p99 of 7.7, 6.5 and 6.6 s |
+| Chains of five dependent transfers: p99, ms | 4,973 each time | 1,069, 1,061, 1,065 |
+
+Finality under overload doubled, because the same load goes into fewer and larger blocks.

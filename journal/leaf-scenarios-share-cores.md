@@ -41,3 +41,6 @@ On a quiet machine both reached about 14,000 in three alternating runs. There a 
 
 A full run at b44fc8b failed `pinned-host` (4,188 ms to a list, against 3,000) and `fallback-storm` (1,663 ms against 1,540). Stolen time was not sampled during it, so that cause is inferred.
 The failed `pinned-host` run dropped twice as many envelopes as passing ones, which fits lists that were proposed again while the first were still forming. The next full run of the same commit passed, and nothing was changed between them.
+
+`pinned-host` later took 6,042 ms to a list, with 8% of the CPU time stolen and other load on the machine. Alternating runs on the idle machine then gave 1,515, **27,051** and 1,457 ms for release 0.3.0,
+and **3,272**, 1,221 and 1,575 ms with home producers, at most 2% stolen. So it also fails without stolen time, on both builds, and the cause is open.
