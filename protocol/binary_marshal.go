@@ -116,3 +116,21 @@ func (p *AccountProof) MarshalBinary() ([]byte, error) { return Encode(p), nil }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (p *AccountProof) UnmarshalBinary(data []byte) error { return Decode(data, p) }
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (u *Update) MarshalBinary() ([]byte, error) { return Encode(u), nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (u *Update) UnmarshalBinary(data []byte) error { return Decode(data, u) }
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (r *EpochRecord) MarshalBinary() ([]byte, error) { return Encode(r), nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (r *EpochRecord) UnmarshalBinary(data []byte) error { return Decode(data, r) }
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (p *EpochProof) MarshalBinary() ([]byte, error) { return Encode(p), nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (p *EpochProof) UnmarshalBinary(data []byte) error { return Decode(data, p) }

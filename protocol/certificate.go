@@ -93,6 +93,7 @@ func (c *Chain) verifyCertificate(certificate *Certificate, runChecks func(verif
 	if certificate.Header.Number == 0 && certificate.Hash() == c.GenesisCertificate().Hash() {
 		return nil
 	}
+	c = c.GetSnapshot()
 	if err := checkCertifiedEpoch(c, &certificate.Header); err != nil {
 		return err
 	}

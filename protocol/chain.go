@@ -3,10 +3,11 @@ package protocol
 import (
 	"slices"
 	"sort"
+	"sync/atomic"
 )
 
-// Chain verifies the data of one chain, each value under the epoch that it belongs to. It is immutable and safe for
-// concurrent use.
+// Chain verifies the data of one chain, each value under the epoch that it belongs to. It is safe for concurrent use,
+// and immutable unless it came from NewLiveChain.
 type Chain struct {
 	// Spec describes the genesis. Its parameters and producers are the first epoch's: a block's are in its Epoch.
 	Spec
@@ -14,6 +15,10 @@ type Chain struct {
 	ID Hash
 	// epochs ascends by FirstNumber, which starts at 0.
 	epochs []*Epoch
+	// wrapScheme is applied to the scheme of each added epoch. It may be nil.
+	wrapScheme func(Scheme) Scheme
+	// snapshot is set in place of epochs and wrapScheme in a live chain.
+	snapshot *atomic.Pointer[Chain]
 }
 
 // NewChain binds a valid spec to its scheme. hosts may be empty. Genesis.Open and LightGenesis.Open call it with BLS.
@@ -26,6 +31,7 @@ func NewChain(spec Spec, hosts []Host, scheme Scheme) *Chain {
 // WithEpoch returns a copy of the chain in which next follows the latest epoch. It sets next.Index.
 // The caller has verified that the chain announced next.
 func (c *Chain) WithEpoch(next Epoch) (*Chain, error) {
+	c = c.GetSnapshot()
 	if latest := c.GetLatestEpoch(); next.FirstNumber <= latest.FirstNumber || next.GetDepth() != latest.GetDepth() {
 		return nil, newInvalidError("epoch has first_number %d and pipeline_depth %d, expected above %d and %d",
 			next.FirstNumber, next.PipelineDepth, latest.FirstNumber, latest.PipelineDepth)
@@ -33,15 +39,22 @@ func (c *Chain) WithEpoch(next Epoch) (*Chain, error) {
 	if err := next.Validate(); err != nil {
 		return nil, err
 	}
+	if c.wrapScheme != nil {
+		next.Scheme = c.wrapScheme(next.Scheme)
+	}
 	extended := *c
 	extended.appendEpoch(next)
 	return &extended, nil
 }
 
-// WrapSchemes returns a copy of the chain in which each epoch's scheme is the result of wrap.
+// WrapSchemes returns a copy of the chain in which each epoch's scheme is the result of wrap, also that of a later epoch.
 func (c *Chain) WrapSchemes(wrap func(Scheme) Scheme) *Chain {
+	c = c.GetSnapshot()
 	wrapped := *c
-	wrapped.epochs = nil
+	wrapped.epochs, wrapped.wrapScheme = nil, wrap
+	if c.wrapScheme != nil {
+		wrapped.wrapScheme = func(scheme Scheme) Scheme { return wrap(c.wrapScheme(scheme)) }
+	}
 	for _, epoch := range c.epochs {
 		replacement := *epoch
 		replacement.Scheme = wrap(epoch.Scheme)
@@ -62,7 +75,8 @@ func (c *Chain) appendEpoch(epoch Epoch) {
 
 // GetEpoch returns the epoch of the block with number.
 func (c *Chain) GetEpoch(number uint64) *Epoch {
-	return c.epochs[sort.Search(len(c.epochs)-1, func(index int) bool { return number < c.epochs[index+1].FirstNumber })]
+	epochs := c.ListEpochs()
+	return epochs[sort.Search(len(epochs)-1, func(index int) bool { return number < epochs[index+1].FirstNumber })]
 }
 
 // GetChildEpoch returns the epoch that seals, votes for and voids a child of parent, whatever number the child names.
@@ -79,13 +93,16 @@ func (c *Chain) GetListEpoch(slot uint64) *Epoch {
 }
 
 // GetGenesisEpoch returns the first epoch.
-func (c *Chain) GetGenesisEpoch() *Epoch { return c.epochs[0] }
+func (c *Chain) GetGenesisEpoch() *Epoch { return c.ListEpochs()[0] }
 
 // GetLatestEpoch returns the last known epoch, which may not have begun.
-func (c *Chain) GetLatestEpoch() *Epoch { return c.epochs[len(c.epochs)-1] }
+func (c *Chain) GetLatestEpoch() *Epoch {
+	epochs := c.ListEpochs()
+	return epochs[len(epochs)-1]
+}
 
 // ListEpochs returns the epochs by index. The caller must not modify the result.
-func (c *Chain) ListEpochs() []*Epoch { return c.epochs }
+func (c *Chain) ListEpochs() []*Epoch { return c.GetSnapshot().epochs }
 
 // GetDepth returns the pipeline depth, which no epoch changes.
 func (c *Chain) GetDepth() uint64 { return c.Spec.GetDepth() }

@@ -28,6 +28,8 @@ type Epoch struct {
 	pool *pool
 	// payouts is empty unless the epoch came from an EpochState.
 	payouts Payouts
+	// firstState is set only in epoch 1. Later bond tables would take megabytes for each epoch of the chain's life.
+	firstState *EpochState
 }
 
 // ProducerQuorum returns the count of producers that decides and seals a block.

@@ -28,8 +28,8 @@ func ApplyEpochProof(chain *Chain, proof *EpochProof) (*Chain, error) {
 	return extended, nil
 }
 
-// ApplyEpochRecord returns a copy of the chain with the next epoch, which has no hosts or payouts. It checks the hash link
-// and no signature, so the caller must know that record, or a later one that links to it, is the chain's.
+// ApplyEpochRecord returns a copy of the chain with the next epoch, which has no payouts, and hosts only if the pool stays.
+// It checks the hash link and no signature, so the caller must know that record, or a later one that links to it, is the chain's.
 // record must not change afterwards.
 func ApplyEpochRecord(chain *Chain, record *EpochRecord) (*Chain, error) {
 	next, err := chain.GetLatestEpoch().applyRecord(record)
@@ -48,7 +48,12 @@ func ApplyEpochState(chain *Chain, state *EpochState) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	next.Hosts, next.payouts = state.Table.listHosts(chain.GetGenesisEpoch().Hosts), state.Payouts
+	if next.payouts = state.Payouts; len(next.Hosts) == 0 {
+		next.Hosts = state.Table.listHosts(chain.GetGenesisEpoch().Hosts)
+	}
+	if state.Record.Index == 1 {
+		next.firstState = state
+	}
 	// A node prepares an epoch in the background, so that the boundary does not wait for the keys to be parsed.
 	next.pool.load().getRegistry()
 	return chain.WithEpoch(*next)
@@ -81,6 +86,9 @@ func (e *Epoch) applyRecord(record *EpochRecord) (*Epoch, error) {
 	next := &Epoch{
 		FirstNumber: record.FirstNumber, Parameters: configuration.getParameters(pool.size, e.GetDepth()), RegistryHash: record.Hash(),
 		Producers: configuration.listProducers(), Record: record, Configuration: configuration, pool: pool,
+	}
+	if len(record.Removed)+len(record.Added) == 0 {
+		next.Hosts = e.Hosts
 	}
 	if !e.isVersion3 {
 		if err := e.checkMigration(next); err != nil {

@@ -36,7 +36,7 @@ func (c *Chain) NewBlockContext(header, parent *Header, named *Certificate, list
 
 // newBlockContext takes the payouts from the epoch if provenPayouts is nil.
 func newBlockContext(c *Chain, header, parent *Header, named *Certificate, lists []ListProposal, provenPayouts *Payouts) (*BlockContext, error) {
-	if c.GetDepth() == 1 {
+	if c = c.GetSnapshot(); c.GetDepth() == 1 {
 		parent = &named.Header
 	} else if parent == nil || parent.Hash() != header.ParentHash {
 		return nil, fmt.Errorf("%w: parent header", ErrUncommitted)
@@ -59,11 +59,25 @@ func newBlockContext(c *Chain, header, parent *Header, named *Certificate, lists
 	if err := block.setPayouts(provenPayouts); err != nil {
 		return nil, err
 	}
-	if block.Listed = c.MergeLists(lists); len(block.payouts) > 0 {
-		block.Listed = append(block.payouts.ListTransfers(parent.Number+1), block.Listed...)
-	}
+	block.Listed = c.joinListed(parent, block.payouts, lists)
 	block.headerFraud = block.checkHeader()
 	return block, nil
+}
+
+// BuildListed returns the transactions that a child of parent must begin with: an epoch's payouts in its first block,
+// and then the transfers of lists. That epoch must have come from an EpochState.
+func (c *Chain) BuildListed(parent *Header, lists []ListProposal) []Transfer {
+	if epoch := c.GetChildEpoch(parent); parent.Number+1 == epoch.FirstNumber {
+		return c.joinListed(parent, epoch.payouts, lists)
+	}
+	return c.MergeLists(lists)
+}
+
+func (c *Chain) joinListed(parent *Header, payouts Payouts, lists []ListProposal) []Transfer {
+	if len(payouts) == 0 {
+		return c.MergeLists(lists)
+	}
+	return append(payouts.ListTransfers(parent.Number+1), c.MergeLists(lists)...)
 }
 
 // checkVersions refuses inputs that a verifier of the epoch's version cannot decode, so that they prove no fraud.
