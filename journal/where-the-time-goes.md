@@ -173,3 +173,7 @@ is also missing here, at 67. The next run should alternate both releases on one 
 | `run-local regional 50ms 5000`, all sites | 304 / 493, 240 / 335, 238 / 340 | 222 / 313, 213 / 297, 222 / 309 | |
 | The first site | 290 / 471, 223 / 300, 222 / 303 | 210 / 283, 201 / 272, 209 / 287 | 175 / 224, 175 / 225, 180 / 231 |
 | `scripts/benchmark 5000 20s --block-interval 15ms` | 40 / 65, 40 / 77, 41 / 76 | 39 / 61, 40 / 75, 41 / 72 | |
+
+## Both releases on one set of machines
+
+**Question.** Is the tail at 20,000 phones/s across regions worse than that of 0.3.0, or was it the machines? One machine cannot hold five gateways, five generators and 992 hosts.
