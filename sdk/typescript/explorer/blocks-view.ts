@@ -38,6 +38,8 @@ export class BlocksView {
   private readonly checkerCount: number;
   private readonly table = new LiveTable<BlockRow>('blocks');
   private bucketsBlock: BlockView | undefined;
+  /** The rate of the listed blocks is current only while the chain is live. */
+  isLive = false;
 
   constructor(checkerCount: number) {
     this.checkerCount = checkerCount;
@@ -78,7 +80,7 @@ export class BlocksView {
     const blocksPerSecond = (1000 * Number(latest.header.number - oldest.number)) / Number(latest.header.timestampMs - oldest.timestampMs);
     setContent('final-number', formatInteger(latest.header.number));
     setContent('final-detail', `${formatInteger(latest.header.height - latest.header.number)} heights voided by fraud proofs`);
-    setContent('throughput', blocks.length > 1 ? formatInteger(meanCount * blocksPerSecond) : '–');
+    setContent('throughput', this.isLive && blocks.length > 1 ? formatInteger(meanCount * blocksPerSecond) : '–');
     setContent('finality', formatDuration(findMedian(rows.flatMap(({ finalityMs }) => finalityMs ?? []))));
     setContent('signers', formatInteger(latest.signerCount));
     setContent('signers-detail', `of ${formatInteger(this.checkerCount)} checkers, quorum ${formatInteger(computeQuorum(this.checkerCount))}`);

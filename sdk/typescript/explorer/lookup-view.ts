@@ -1,11 +1,12 @@
 // The panel that shows the route in the URL's fragment.
-import { Backoff } from '../src/client/timers.ts';
+import { Backoff, sleep } from '../src/client/timers.ts';
 import { describeError } from '../src/errors.ts';
 import { createElement, createNote, createUntrustedText, findElement, findInput, formatRoute, handleSubmit, setContent } from './dom.ts';
 import { CHECKER_NOTE, loadRoute, type View } from './routes.ts';
 import { CallError } from './worker-client.ts';
 
 const PAGE_TITLE = document.title;
+const POLL_INTERVAL_MS = 1000;
 
 function describeFailure(error: unknown, isProducer: boolean): View {
   const cause = createNote(createUntrustedText(describeError(error)));
@@ -21,6 +22,14 @@ function renderView({ title, content }: View): void {
   if (!result.isEqualNode(findElement('lookup-result').firstChild)) setContent('lookup-result', result);
 }
 
+/** Reports whether the view must be loaded again. A failed read keeps the view, which names its block. */
+async function waitForChange({ isProvisional, isOutdated }: View, backoff: Backoff, signal: AbortSignal): Promise<boolean> {
+  if (!isOutdated) return isProvisional === true && backoff.waitForRetry(signal);
+  do await sleep(POLL_INTERVAL_MS, signal);
+  while (!signal.aborted && !(await isOutdated().catch(() => false)));
+  return !signal.aborted;
+}
+
 async function showRoute(isProducer: boolean, signal: AbortSignal): Promise<void> {
   const segments = location.hash.split('/').slice(1).filter(Boolean);
   findElement('lookup').hidden = segments.length === 0;
@@ -33,11 +42,13 @@ async function showRoute(isProducer: boolean, signal: AbortSignal): Promise<void
     if (signal.aborted) return;
     if (Array.isArray(view)) location.replace(formatRoute(view));
     else renderView(view);
-    if (Array.isArray(view) || !view.isProvisional || !(await backoff.waitForRetry(signal))) return;
+    if (Array.isArray(view) || !(await waitForChange(view, backoff, signal))) return;
   }
 }
 
 export function startLookup(isProducer: boolean): void {
+  // A view loads after the navigation, so the browser would restore the position in other content.
+  history.scrollRestoration = 'manual';
   let controller: AbortController | undefined;
   const showCurrentRoute = () => {
     controller?.abort();

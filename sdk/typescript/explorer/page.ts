@@ -57,6 +57,7 @@ function startViews(chain: ChainView, role: NodeClaims['role']): void {
         break;
       case 'network':
         showNetworkState(update.state ?? 'checking');
+        blocks.isLive = update.state === 'live';
         blocks.renderBlocks();
         records.renderRecords();
         break;

@@ -11,11 +11,12 @@ import { callWorker } from './worker-client.ts';
 
 export const CHECKER_NOTE = 'This node is a checker. It holds no blocks or accounts, and proves only transfers that it listed and their senders. Open the explorer on a producer for the rest.';
 
-/** A view that `isProvisional` is loaded again until it is not. */
+/** A view is loaded again while it `isProvisional`, or once `isOutdated` says so. */
 export interface View {
   title: string;
   content: Content[];
   isProvisional?: boolean;
+  isOutdated?: () => Promise<boolean>;
 }
 
 const createPager = (...links: Content[]) => createElement('nav', 'pager', ...links);
@@ -47,13 +48,14 @@ async function loadBucket(number: bigint, bucket: number, page: number, isProduc
 async function loadAccount(address: string, cursor: string | undefined, isProducer: boolean): Promise<View> {
   const { exists, balance, nonce, block, proof } = await callWorker('getAccount', address);
   const provenAt = `block ${formatInteger(block.header.number)}${proof.afterBucket ? `, after bucket ${proof.afterBucket.bucket}` : ''}, ${formatTime(block.header)}`;
-  if (!exists) return { title: 'Not found', content: [createNote(`No account has this address, as proven at ${provenAt}. The first payment to an address creates its account.`)] };
+  const isOutdated = () => callWorker('getAccount', address).then((latest) => latest.exists !== exists || latest.balance !== balance || latest.nonce !== nonce);
+  if (!exists) return { title: 'Not found', isOutdated, content: [createNote(`No account has this address, as proven at ${provenAt}. The first payment to an address creates its account.`)] };
   const fields = createFields({ Address: createHash(address), Balance: formatInteger(balance), Nonce: String(nonce), 'Proven at': provenAt });
-  if (!isProducer) return { title: 'Account', content: [fields, createNote('The balance may have changed since that block. ', CHECKER_NOTE)] };
+  if (!isProducer) return { title: 'Account', isOutdated, content: [fields, createNote('The balance may have changed since that block. ', CHECKER_NOTE)] };
   const { receipts, nextCursor, isTruncated, hasPredecessor, firstNumber } = await callWorker('listPayments', address, cursor);
   const retention = firstNumber === undefined ? 'does not say which blocks it keeps' : `keeps blocks from ${formatInteger(firstNumber)} on`;
   const pager = createPager(cursor ? createLink(['account', address], '', 'Newest payments') : '', nextCursor ? createLink(['account', address, nextCursor], '', 'Older payments') : '');
-  return { title: 'Account', content: [fields, createTransferTable(receipts, address), isTruncated ? createNote(`Older payments may exist: ${hasPredecessor ? 'this chain continues an earlier one, and ' : ''}this node ${retention}.`) : '', pager] };
+  return { title: 'Account', isOutdated, content: [fields, createTransferTable(receipts, address), isTruncated ? createNote(`Older payments may exist: ${hasPredecessor ? 'this chain continues an earlier one, and ' : ''}this node ${retention}.`) : '', pager] };
 }
 
 async function loadTransfer(id: string, isProducer: boolean): Promise<View> {

@@ -1,5 +1,5 @@
 // The demo wallet, which spends from the publicly derivable accounts of a test network.
-import { bytesToHex, type Hex } from '../src/bytes.ts';
+import { bytesToHex, matchHash, type Hex } from '../src/bytes.ts';
 import { Backoff } from '../src/client/timers.ts';
 import { describeError } from '../src/errors.ts';
 import { createSigner, deriveAddress, deriveTestAccountSeed, type Payment, type PaymentRequest } from '../src/index.ts';
@@ -31,6 +31,11 @@ interface LastPayment {
   outcome?: PaymentView;
 }
 
+const STATE_NOTES: Partial<Record<PaymentView['state'], string>> = {
+  replaced: 'Not paid: another payment used this nonce, ',
+  unresolved: 'May have been paid: its nonce is used, and this node no longer keeps that block. Look it up on an archive: ',
+};
+
 const readInteger = (id: string, name: string) => parseInteger(findInput(id).value, name);
 const deriveTestAddress = (id: string, name: string) => deriveAddress(createSigner(deriveTestAccountSeed(readInteger(id, name))).publicKey);
 const hasFailed = ({ state }: Pick<PaymentView, 'state'>) => state === 'failed' || state === 'expired' || state === 'replaced' || state === 'unsent';
@@ -44,7 +49,7 @@ function createPaymentView(payment: Payment): PaymentView {
 function showPayment(payment: PaymentView): void {
   const { state, transferId, blockNumber, error } = payment;
   const tone = state === 'final' ? 'good' : hasFailed(payment) || state === 'error' ? 'bad' : 'warning';
-  const note = state === 'replaced' ? 'Not paid: another payment used this nonce, ' : hasFailed(payment) ? 'Not paid. ' : '';
+  const note = STATE_NOTES[state] ?? (hasFailed(payment) ? 'Not paid. ' : '');
   setContent('payment', createBadge(tone, state), ` ${note}`, error ? createUntrustedText(error) : '', transferId ? createTransferLink(transferId) : '', ...(blockNumber ? [' in block ', createBlockLink(BigInt(blockNumber))] : []));
 }
 
@@ -72,7 +77,7 @@ async function waitForOutcome(index: bigint, request: PaymentRequest): Promise<P
     const items = JSON.parse(sessionStorage.getItem(ITEMS_KEY) ?? '{}') as StoredItems;
     const result = await callWorker('sendTestPayment', index, request, items).catch((error: unknown) => setContent('payment', createBadge('warning', 'retrying'), ' ', createUntrustedText(describeError(error))));
     if (typeof result === 'string') throw new Error(result);
-    if (result && (result.state === 'final' || hasFailed(result))) return result;
+    if (result && (result.state === 'final' || result.state === 'unresolved' || hasFailed(result))) return result;
   }
 }
 
@@ -94,6 +99,7 @@ async function sendPayment(payment: LastPayment, isNewKey: boolean): Promise<voi
   try {
     const index = readInteger('wallet-index', 'the account index');
     const recipientText = findInput('wallet-recipient').value;
+    if (matchHash(recipientText)) throw new Error('the recipient is hexadecimal, which has no checksum: enter the address that starts with bkt1');
     const recipient = /^[\d,\s]{1,26}$/.test(recipientText) ? deriveTestAddress('wallet-recipient', 'the recipient index') : recipientText;
     const request = { idempotencyKey: payment.idempotencyKey, isNewKey, recipient, amount: readInteger('wallet-amount', 'the amount'), memo: findInput('wallet-memo').value };
     outcome = createPaymentView(await waitForOutcome(index, request));

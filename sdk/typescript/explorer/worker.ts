@@ -108,7 +108,7 @@ const calls: Calls = {
     const wallet = new Wallet(getSession().client, createSigner(deriveTestAccountSeed(index)));
     return wallet.send(request, { timeoutMs: Infinity, onUpdate: (payment) => sendMessage({ kind: 'payment', payment }) }).catch(async (error: unknown) => {
       if (isEndpointFault(error) || (await wallet.getPayment(request.idempotencyKey))) throw error;
-      return describeError(error);
+      return hasErrorCode(error, 'incomplete_history') ? 'This node does not keep the history that shows whether the payment was made before, so nothing was signed.' : describeError(error);
     });
   },
 

@@ -153,19 +153,33 @@ test('conflicting certificates raise the alarm', async (context) => {
 
 test('a halt shows as one, a pending transfer is found, and the demo wallet pays once despite clicks, a failed read and a reload', async (context) => {
   let isReadFailing = false;
-  const url = await startServer(context, (path, body) => (isReadFailing && path.includes('/accounts/') ? buildRefusal(500, 'internal') : forwardRequest(devnet.producerUrl, path, body)));
+  let isSubmissionRefused = true;
+  let submission: string | undefined;
+  const url = await startServer(context, (path, body) => {
+    submission ??= body;
+    if (body && isSubmissionRefused) return buildRefusal(429, 'overloaded');
+    return isReadFailing && path.includes('/accounts/') ? buildRefusal(500, 'internal') : forwardRequest(devnet.producerUrl, path, body);
+  });
   const page = await openPage(context, url);
   await waitForText(page, '#network-state', 'Live');
+  await waitForText(page, '#throughput', /\d/);
   await page.fill('#wallet-index', '10');
-  await devnet.pauseNodes(devnet.checkers, async () => {
-    await page.dblclick('#wallet-send');
+  await page.dblclick('#wallet-send');
+  while (submission === undefined) await page.waitForTimeout(50);
+  // A producer refuses new transfers 2 s after its last block, so the transfer is submitted as the halt starts.
+  const checkHalt = async () => {
+    if (!(await forwardRequest(devnet.producerUrl, '/v1/transactions', submission)).ok) return false;
+    isSubmissionRefused = false;
     await page.click('#payment a');
     await waitForText(page, '#lookup-title', 'Pending transfer');
     await waitForText(page, '#network-state', 'Finality halted');
+    await waitForText(page, '#throughput', '–');
     await page.reload();
     await waitForText(page, '#payment', /pending|queued/);
     assert.deepEqual([await page.isDisabled('#wallet-send'), (await page.innerText('#network-state')) === 'Live'], [true, false]);
-  });
+    return true;
+  };
+  while (!(await devnet.pauseNodes(devnet.checkers, checkHalt))) await page.waitForTimeout(1000);
   await waitForText(page, '#payment', /final.*in block/);
   await waitForText(page, '#wallet-account', '999,999,900');
 
@@ -329,6 +343,40 @@ test('a support agent follows URLs and Back, and reads direction, time and failu
   await page.goBack();
   await page.goBack();
   await waitForText(page, '#lookup-title', /^Transfer$/);
+});
+
+test('an open account follows its payments, and Back from a payment shows its heading', async (context) => {
+  const wallet = new Wallet(await devnet.openClient(), getTestSigner(22), { isKeyUnused: true });
+  const page = await openPage(context, `${devnet.producerUrl}/#/account/${getTestAddress(23)}`);
+  await page.setViewportSize({ width: 390, height: 800 });
+  await waitForText(page, '#lookup-result', '1,000,000,000');
+  await Promise.all(Array.from({ length: 20 }, (_, index) => wallet.send({ idempotencyKey: String(index), recipient: getTestAddress(23), amount: 1n })));
+  await waitForText(page, '#lookup-result', '1,000,000,020');
+  await page.locator('#lookup-result a[href^="#/transfer"]').last().click();
+  await waitForText(page, '#lookup-title', /^Transfer$/);
+  await page.goBack();
+  await waitForText(page, '#lookup-result', '1,000,000,020');
+  const top = (await page.locator('#lookup-title').boundingBox())?.y ?? -1;
+  assert.ok(top >= 0 && top < 800, `the heading is at y = ${top}`);
+});
+
+test('a payment whose block is pruned unlocks the wallet, and errors name no function', async (context) => {
+  const url = await startServer(context, async (path, body) => {
+    if (!path.includes('/transactions')) return forwardRequest(devnet.producerUrl, path, body);
+    if (path.includes('/accounts/')) return Response.json({ transactions: [], certificates: [], truncated: true });
+    if (!body) return buildRefusal(404, 'not_found');
+    await forwardRequest(devnet.producerUrl, path, body);
+    return buildRefusal(410, 'pruned');
+  });
+  const page = await openPage(context, url);
+  await page.fill('#wallet-index', '24');
+  await page.fill('#wallet-recipient', convertAddressToHex(getTestAddress(25)));
+  await page.click('#wallet-send');
+  await waitForText(page, '#payment', /no checksum: enter the address that starts with bkt1$/);
+  await page.fill('#wallet-recipient', '25');
+  await page.click('#wallet-send');
+  await page.waitForSelector('#wallet-new');
+  assert.match(await page.innerText('#payment'), /^unresolved May have been paid/);
 });
 
 test('new blocks neither move the page nor take the focus', async (context) => {
