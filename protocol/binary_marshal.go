@@ -1,5 +1,10 @@
 package protocol
 
+import (
+	"encoding/base64"
+	"fmt"
+)
+
 // These methods let general-purpose encoders carry protocol values as their canonical bytes,
 // so that every value from a peer or a disk has passed Decode.
 
@@ -134,3 +139,15 @@ func (p *EpochProof) MarshalBinary() ([]byte, error) { return Encode(p), nil }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (p *EpochProof) UnmarshalBinary(data []byte) error { return Decode(data, p) }
+
+func marshalBase64(value Encodable) []byte {
+	return base64.StdEncoding.AppendEncode(nil, Encode(value))
+}
+
+func unmarshalBase64(text []byte, value Encodable) error {
+	data, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return Decode(data, value)
+}

@@ -49,9 +49,5 @@ func (c *Chain) CheckBlockCommitment(block *Block) ([]Hash, error) {
 }
 
 func (b *Block) computeResultRoot(ids []Hash, start, end uint32) Hash {
-	paidFees := b.PaidFees
-	if paidFees != nil {
-		paidFees = paidFees[start:end]
-	}
-	return NewResultTreeWithFees(ids[start:end], b.Results[start:end], paidFees).Root()
+	return NewResultTreeWithFees(ids[start:end], b.Results[start:end], SlicePaidFees(b.PaidFees, int(start), int(end))).Root()
 }

@@ -94,6 +94,12 @@ func (t *BondTable) transcode(c *codec) {
 	c.codeUint64(&t.QueuedAmountLimit)
 }
 
+// MarshalText implements encoding.TextMarshaler with the base64 of the encoding.
+func (t *BondTable) MarshalText() ([]byte, error) { return marshalBase64(t), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *BondTable) UnmarshalText(text []byte) error { return unmarshalBase64(text, t) }
+
 // Hash returns EpochRecord.TableHash.
 func (t *BondTable) Hash() Hash {
 	c := codec{data: make([]byte, 0, 28+len(t.Bonds)*bondSize)}

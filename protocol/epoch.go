@@ -19,6 +19,8 @@ type Epoch struct {
 	// Record and Configuration are nil before version 3.
 	Record        *EpochRecord
 	Configuration *Configuration
+	// CollectedDepositCount is BondTable.DepositCount if the epoch came from an EpochState, and otherwise 0.
+	CollectedDepositCount uint64
 
 	// chain supplies the signed messages and the rules that no epoch changes. It may lack later epochs.
 	chain *Chain
@@ -31,6 +33,9 @@ type Epoch struct {
 	// firstState is set only in epoch 1. Later bond tables would take megabytes for each epoch of the chain's life.
 	firstState *EpochState
 }
+
+// GetChainID returns the ID of the epoch's chain.
+func (e *Epoch) GetChainID() Hash { return e.chain.ID }
 
 // ProducerQuorum returns the count of producers that decides and seals a block.
 func (e *Epoch) ProducerQuorum() int { return Quorum(len(e.Producers)) }

@@ -54,8 +54,11 @@ func ApplyEpochState(chain *Chain, state *EpochState) (*Chain, error) {
 	if state.Record.Index == 1 {
 		next.firstState = state
 	}
+	next.CollectedDepositCount = state.Table.DepositCount
 	// A node prepares an epoch in the background, so that the boundary does not wait for the keys to be parsed.
-	next.pool.load().getRegistry()
+	if state.Record.Index > 1 {
+		next.pool.load().getRegistry()
+	}
 	return chain.WithEpoch(*next)
 }
 
@@ -91,9 +94,8 @@ func (e *Epoch) applyRecord(record *EpochRecord) (*Epoch, error) {
 		next.Hosts = e.Hosts
 	}
 	if !e.isVersion3 {
-		if err := e.checkMigration(next); err != nil {
-			return nil, err
-		}
+		next.Scheme = e.Scheme
+		return next, e.checkMigration(next)
 	}
 	scheme, err := newSealScheme(configuration.SealKey, next.Producers)
 	if err != nil {

@@ -18,8 +18,8 @@ type ExecutionPlan struct {
 	additionalIndexes map[int]int
 }
 
-// NewExecutionPlan returns the plan of transfers, which passed the stateless checks. ids is parallel to transfers.
-func (e *Epoch) NewExecutionPlan(transfers []Transfer, ids []Hash) *ExecutionPlan {
+// NewExecutionPlan returns the plan of transfers, which passed the stateless checks.
+func (e *Epoch) NewExecutionPlan(transfers []Transfer) *ExecutionPlan {
 	plan := &ExecutionPlan{TouchedKeys: GetTouchedKeys(transfers), epoch: e, transfers: transfers}
 	if !e.isVersion3 || len(transfers) == 0 {
 		return plan
@@ -31,7 +31,7 @@ func (e *Epoch) NewExecutionPlan(transfers []Transfer, ids []Hash) *ExecutionPla
 		if sponsor, isSponsored := transfers[index].GetSponsor(); isSponsored {
 			address = sponsor.Address()
 		} else if transfers[index].Kind() == KindDeposit {
-			address = GetDepositMarker(ids[index])
+			address = GetDepositMarker(transfers[index].ComputeID(e.chain.ID))
 		} else {
 			continue
 		}

@@ -19,6 +19,8 @@ type Genesis struct {
 	PossessionProofs []byte `json:"possession_proofs"`
 	// PredecessorCertificate is the encoded certificate of Spec.Predecessor's block, for a successor genesis.
 	PredecessorCertificate []byte `json:"predecessor_certificate,omitempty"`
+	// Migration is nil unless a chain of version 1 or 2 has moved to version 3. The genesis hash does not cover it.
+	Migration *Migration `json:"migration,omitempty"`
 }
 
 // ParseGenesis decodes a genesis file.
@@ -41,7 +43,27 @@ func (g *Genesis) Light() *LightGenesis {
 }
 
 // Open checks that the spec commits to the hosts and keys, and returns the chain. It omits the slow checks of Verify.
+// A chain of version 3, and one with a Migration, has its epoch 1.
 func (g *Genesis) Open() (*Chain, error) {
+	chain, err := g.openGenesisEpoch()
+	var state *EpochState
+	switch {
+	case err != nil || g.Migration == nil && g.Spec.Epochs == nil:
+		return chain, err
+	case g.Migration == nil:
+		state, err = computeGenesisState(chain)
+	case g.Spec.Epochs != nil:
+		err = newInvalidError("a genesis of version 3 has no migration")
+	default:
+		state, err = VerifyMigration(chain, g.Migration)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return ApplyEpochState(chain, state)
+}
+
+func (g *Genesis) openGenesisEpoch() (*Chain, error) {
 	var checkerCount uint64
 	for _, host := range g.Hosts {
 		if err := checkName(host.Name); err != nil {

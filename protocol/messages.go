@@ -62,6 +62,11 @@ func (e *Epoch) BuildVersionedMessage(purpose string, fields ...[]byte) []byte {
 	return BuildMessage(purpose, e.chain.ID, fields...)
 }
 
+// BuildStopMessage returns what the checkers of a host sign in a stop statement. finalHash names its latest final header.
+func (e *Epoch) BuildStopMessage(lastNumber uint64, finalHash Hash) []byte {
+	return e.BuildVersionedMessage("stop", encodeUint64(lastNumber), finalHash[:])
+}
+
 func (c *Chain) encodeInstanceID(instance InstanceID) []byte {
 	if c.GetDepth() == 1 {
 		return encodeUint64(instance.Height)

@@ -57,7 +57,7 @@ func (e *Epoch) checkTransactionFormat(transfers []Transfer, results []Result, p
 
 // NewResultTreeWithFees is NewResultTree for every version. paidFees is nil or parallel to results.
 func NewResultTreeWithFees(ids []Hash, results []Result, paidFees []uint64) *MerkleTree {
-	if paidFees == nil {
+	if paidFees == nil || !slices.Contains(results, ResultFailed) {
 		return NewResultTree(ids, results)
 	}
 	leaves := make([]Hash, len(ids))
@@ -72,4 +72,28 @@ func hashResultWithFee(id Hash, result Result, paidFee uint64) Hash {
 		return hashResult(id, result)
 	}
 	return hashTagged(tagResult, id[:], []byte{resultFailedWithFee}, encodeUint64(paidFee))
+}
+
+// SlicePaidFees returns the PaidFees of the transactions [start, end), or nil if paidFees is nil.
+func SlicePaidFees(paidFees []uint64, start, end int) []uint64 {
+	if paidFees == nil {
+		return nil
+	}
+	return paidFees[start:end]
+}
+
+// AppendTransactions appends the transfers, results and paid fees of a payload to the block.
+func (b *Block) AppendTransactions(payload *Payload) {
+	b.PaidFees = AppendPaidFees(b.PaidFees, len(b.Results), payload.PaidFees, len(payload.Results))
+	b.Transfers, b.Results = append(b.Transfers, payload.Transfers...), append(b.Results, payload.Results...)
+}
+
+// AppendPaidFees joins the PaidFees of count transactions with those of the next nextCount. It returns nil if both are nil.
+func AppendPaidFees(paidFees []uint64, count int, next []uint64, nextCount int) []uint64 {
+	if paidFees == nil && next == nil {
+		return nil
+	}
+	paidFees = append(paidFees, make([]uint64, count+nextCount-len(paidFees))...)
+	copy(paidFees[count:], next)
+	return paidFees
 }

@@ -15,6 +15,8 @@ const (
 	MaxPipelineDepth          = 2
 
 	MaxVersion3BlockTransactionsLimit = 1 << 19
+	// MaxBlockTransactionCount includes the payouts and the listed transfers.
+	MaxBlockTransactionCount = MaxVersion3BlockTransactionsLimit + MaxPayoutCount + MaxListedCount
 )
 
 // transactionSizeBudget is the payload space reserved for one transaction: the largest transfer and two trie

@@ -30,10 +30,18 @@ func (p *TransactionProof) transcode(c *codec) {
 }
 
 // NewTransactionProof returns the proof of the transaction at index in bucket. results is the bucket's NewResultTree.
-// For a failed result of version 3, the caller sets HasPaidFee and PaidFee.
+// For a failed result of version 3, WithPaidFee must follow.
 func NewTransactionProof(bucket uint32, descriptor DescriptorProof, results *MerkleTree, index int, transfer Transfer, result Result) TransactionProof {
 	transfer.RemoveSignatures()
 	return TransactionProof{Transfer: transfer, Result: result, Bucket: bucket, Index: uint32(index), Path: results.Path(index), Descriptor: descriptor}
+}
+
+// WithPaidFee returns the proof with paidFees[index], if its result is failed and paidFees, a Payload.PaidFees, is not nil.
+func (p TransactionProof) WithPaidFee(paidFees []uint64, index int) TransactionProof {
+	if p.HasPaidFee = paidFees != nil && p.Result == ResultFailed; p.HasPaidFee {
+		p.PaidFee = paidFees[index]
+	}
+	return p
 }
 
 // VerifyTransactionProof checks proof under a header that the caller knows to be final, and returns the transfer's ID.

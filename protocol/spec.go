@@ -1,5 +1,7 @@
 package protocol
 
+import "cmp"
+
 const maxNameSize = 64
 
 // Producer is a producer's public identity.
@@ -62,21 +64,33 @@ type Spec struct {
 	Producers     []Producer `json:"producers"`
 	// Predecessor is zero unless this is a successor genesis.
 	Predecessor Predecessor `json:"predecessor,omitzero"`
+	// Epochs is nil in a spec of version 1 or 2.
+	Epochs *EpochSettings `json:"epochs,omitempty"`
+	// InheritedBonds is the BondTable that a successor of version 3 appends to its first epoch's. It may be nil if it is empty.
+	InheritedBonds *BondTable `json:"inherited_bonds,omitempty"`
+}
+
+// GetVersion returns the version of the rules of number 1.
+func (s *Spec) GetVersion() uint8 {
+	if s.Epochs != nil {
+		return Version3
+	}
+	return s.Parameters.GetVersion()
 }
 
 func (s *Spec) transcode(c *codec) {
 	version := s.GetVersion()
 	c.codeUint8(&version)
-	if version != 1 && version != 2 {
-		c.fail("spec version is %d, expected 1 or 2", version)
+	if version < 1 || version > Version3 {
+		c.fail("spec version is %d, expected 1 to %d", version, Version3)
 	}
 	c.codeString(&s.Name, maxNameSize)
 	c.codeBool(&s.IsTestNetwork)
 	s.Parameters.transcode(c)
-	if version == 2 {
+	if version > 1 {
 		c.codeUint32(&s.PipelineDepth)
 	}
-	if version != s.GetVersion() {
+	if min(version, 2) != s.Parameters.GetVersion() {
 		c.fail("pipeline_depth is %d in a spec of version %d", s.PipelineDepth, version)
 	}
 	c.codeUint64(&s.TimestampMS)
@@ -90,6 +104,28 @@ func (s *Spec) transcode(c *codec) {
 	s.Predecessor.ChainID.transcode(c)
 	c.codeUint64(&s.Predecessor.Number)
 	s.Predecessor.HeaderHash.transcode(c)
+	if version == Version3 {
+		s.transcodeFirstEpoch(c)
+	}
+}
+
+// transcodeFirstEpoch transcodes configuration 0, and a successor's inherited bonds.
+func (s *Spec) transcodeFirstEpoch(c *codec) {
+	configuration, table := &Configuration{}, cmp.Or(s.InheritedBonds, &BondTable{})
+	if !c.isDecoding {
+		configuration = s.NewFirstConfiguration(s.Epochs)
+	}
+	configuration.transcode(c)
+	if s.Predecessor != (Predecessor{}) {
+		if table.transcode(c); c.isDecoding {
+			s.InheritedBonds = table
+		}
+	}
+	if c.isDecoding {
+		if s.Epochs = configuration.GetEpochSettings(); s.NewFirstConfiguration(s.Epochs).Hash() != configuration.Hash() {
+			c.fail("configuration 0 does not repeat the spec's keys and parameters")
+		}
+	}
 }
 
 // Hash returns the genesis hash, which is the chain ID.
@@ -108,7 +144,16 @@ func (s *Spec) Validate() error {
 	if err := checkName(s.Name); err != nil {
 		return err
 	}
-	return s.Parameters.Validate()
+	if s.InheritedBonds != nil && (s.Epochs == nil || s.Predecessor == Predecessor{}) {
+		return newInvalidError("only a successor of version 3 has inherited_bonds")
+	}
+	if s.Epochs == nil {
+		return s.Parameters.Validate()
+	}
+	if s.PipelineDepth == 0 {
+		return newInvalidError("pipeline_depth is 0, expected 1 to %d in version 3", MaxPipelineDepth)
+	}
+	return s.CheckEpochSettings(s.Epochs)
 }
 
 func checkName(name string) error {

@@ -139,3 +139,15 @@ func appendPointers(pointers []*Transfer, transfers []Transfer) []*Transfer {
 	}
 	return pointers
 }
+
+// VerifyCommittedTransfers is VerifyTransfers for transfers whose IDs a sealed or final header commits to.
+// It accepts a payout with a zero signature, because the header's checkers compare it with the epoch's.
+func (e *Epoch) VerifyCommittedTransfers(transfers []Transfer) ([]Hash, []error) {
+	ids, errs := e.VerifyTransfers(transfers)
+	for index := range transfers {
+		if transfer := &transfers[index]; e.isVersion3 && transfer.Kind() == KindPayout && transfer.Signature == (Ed25519Signature{}) {
+			errs[index] = nil
+		}
+	}
+	return ids, errs
+}

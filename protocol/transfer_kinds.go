@@ -103,6 +103,14 @@ func (t *Transfer) GetSponsor() (sponsor PublicKey, isSponsored bool) {
 	return sponsor, true
 }
 
+// GetSponsorSignature returns the sponsor's signature, or zero bytes for another kind.
+func (t *Transfer) GetSponsorSignature() (signature Ed25519Signature) {
+	if t.Kind() == KindSponsored {
+		copy(signature[:], t.extension[t.getSignatureOffset():])
+	}
+	return signature
+}
+
 // SignAsSponsor adds the sponsor's signature. It covers the ID, so Sender must be set.
 func (t *Transfer) SignAsSponsor(chainID Hash, key PrivateKey) error {
 	if sponsor, isSponsored := t.GetSponsor(); !isSponsored || sponsor != key.PublicKey() {
@@ -122,8 +130,7 @@ func verifySponsors(chainID Hash, transfers []*Transfer, ids []Hash, errs []erro
 	for index, transfer := range transfers {
 		if transfer.Kind() == KindSponsored && errs[index] == nil {
 			sponsor, _ := transfer.GetSponsor()
-			signer := &Transfer{Sender: sponsor}
-			copy(signer.Signature[:], transfer.extension[transfer.getSignatureOffset():])
+			signer := &Transfer{Sender: sponsor, Signature: transfer.GetSponsorSignature()}
 			signers, signedHashes, indexes = append(signers, signer), append(signedHashes, hashSponsorship(ids[index])), append(indexes, index)
 		}
 	}

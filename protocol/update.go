@@ -132,8 +132,18 @@ func checkUpdateBitmaps(table *BondTable, update *Update) error {
 
 // verifyDeposits checks that the update holds exactly the oldest queued deposits, in order, and returns the treasury.
 func verifyDeposits(chainID Hash, table *BondTable, update *Update) (trie.Account, error) {
-	keys := ListUpdateKeys(chainID, update.Deposits)
-	state, err := trie.OpenMultiproof(update.Snapshot.Header.StateRoot, keys, update.Multiproof)
+	treasury, err := VerifyDepositPositions(chainID, update.Snapshot.Header.StateRoot, table.DepositCount, update.Deposits, update.Multiproof)
+	if expected := CountCollectedDeposits(table, treasury.Nonce); err == nil && len(update.Deposits) != expected {
+		return trie.Account{}, newInvalidError("update has %d deposits, expected %d", len(update.Deposits), expected)
+	}
+	return treasury, err
+}
+
+// VerifyDepositPositions checks that deposits have the consecutive positions after previousPosition, and returns the
+// treasury. multiproof proves ListUpdateKeys under stateRoot.
+func VerifyDepositPositions(chainID, stateRoot Hash, previousPosition uint64, deposits []Transfer, multiproof []byte) (trie.Account, error) {
+	keys := ListUpdateKeys(chainID, deposits)
+	state, err := trie.OpenMultiproof(stateRoot, keys, multiproof)
 	if err != nil {
 		return trie.Account{}, newInvalidError("multiproof of the treasury and the deposits: %v", err)
 	}
@@ -141,15 +151,11 @@ func verifyDeposits(chainID Hash, table *BondTable, update *Update) (trie.Accoun
 		index, _ := slices.BinarySearchFunc(keys, key, trie.CompareKeys)
 		return state.Slots[index].Account
 	}
-	treasury := getAccount(treasuryTrieKey)
-	if expected := CountCollectedDeposits(table, treasury.Nonce); len(update.Deposits) != expected {
-		return trie.Account{}, newInvalidError("update has %d deposits, expected %d", len(update.Deposits), expected)
-	}
-	for index := range update.Deposits {
-		deposit, position := &update.Deposits[index], table.DepositCount+uint64(index)+1
+	for index := range deposits {
+		deposit, position := &deposits[index], previousPosition+uint64(index)+1
 		if id := deposit.ComputeID(chainID); deposit.Kind() != KindDeposit || getAccount(GetDepositMarker(id).TrieKey()).Nonce != position {
 			return trie.Account{}, newInvalidError("transfer %s is not the deposit at position %d", id, position)
 		}
 	}
-	return treasury, nil
+	return getAccount(treasuryTrieKey), nil
 }

@@ -261,7 +261,7 @@ func (b *BlockContext) executeBucket(data *BucketData, payload *Payload, ids []H
 			return newFraudError(FraudTransfer, "transaction %d: %v", index, err)
 		}
 	}
-	stateRoot, err := b.executePayload(payload, ids, previous.StateRoot, len(listed))
+	stateRoot, err := b.executePayload(payload, previous.StateRoot, len(listed))
 	if err != nil {
 		return err
 	}
@@ -291,8 +291,8 @@ var partialPool = sync.Pool{New: func() any { return &trie.Partial{} }}
 
 // executePayload checks each claimed result and returns the state root after the payload.
 // The first listedCount transactions may be skipped.
-func (b *BlockContext) executePayload(payload *Payload, ids []Hash, stateRoot Hash, listedCount int) (Hash, error) {
-	plan := b.Epoch.NewExecutionPlan(payload.Transfers, ids)
+func (b *BlockContext) executePayload(payload *Payload, stateRoot Hash, listedCount int) (Hash, error) {
+	plan := b.Epoch.NewExecutionPlan(payload.Transfers)
 	state := partialPool.Get().(*trie.Partial)
 	defer partialPool.Put(state)
 	if err := state.Open(stateRoot, plan.Keys, payload.Multiproof); err != nil {

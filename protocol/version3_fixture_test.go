@@ -172,7 +172,7 @@ func (n *migratedNetwork) buildBlock(edits testchain.Edits, transfers ...protoco
 	for bucket := range int(epoch.BucketCount) {
 		start, end := bucket*len(transfers)/int(epoch.BucketCount), (bucket+1)*len(transfers)/int(epoch.BucketCount)
 		payload, ids := protocol.Payload{Transfers: transfers[start:end]}, protocol.ComputeTransferIDs(n.chain.ID, transfers[start:end])
-		plan := epoch.NewExecutionPlan(payload.Transfers, ids)
+		plan := epoch.NewExecutionPlan(payload.Transfers)
 		payload.Multiproof = trie.BuildMultiproof(accounts.ListLeaves(), plan.Keys)
 		slots := make([]trie.Slot, len(plan.Keys))
 		for index, key := range plan.Keys {

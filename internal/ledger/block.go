@@ -37,7 +37,7 @@ type FinalBlock struct {
 
 // NewBlock joins body with its execution. ids is parallel to the transfers.
 func NewBlock(body *blockstore.Body, ids []protocol.Hash, execution *state.Execution) *Block {
-	block := &protocol.Block{Header: body.Header, Descriptors: body.Descriptors, Transfers: body.Transfers, Results: execution.Results}
+	block := &protocol.Block{Header: body.Header, Descriptors: body.Descriptors, Transfers: body.Transfers, Results: execution.Results, PaidFees: execution.PaidFees}
 	return &Block{
 		Body: body, Changes: execution.Changes, Buckets: protocol.NewBucketData(body.Descriptors, execution.Payloads),
 		Receipts: blockstore.NewBlock(body.Header.ChainID, block, ids),
@@ -45,18 +45,22 @@ func NewBlock(body *blockstore.Body, ids []protocol.Hash, execution *state.Execu
 }
 
 // NewStateBlock returns the input with which the state executes body.
-func NewStateBlock(body *blockstore.Body, ids []protocol.Hash) state.Block {
+func NewStateBlock(epoch *protocol.Epoch, body *blockstore.Body, ids []protocol.Hash) state.Block {
+	return state.Block{Number: body.Header.Number, Transfers: body.Transfers, IDs: ids, EndIndexes: listEndIndexes(body), Epoch: epoch}
+}
+
+func listEndIndexes(body *blockstore.Body) []uint32 {
 	endIndexes := make([]uint32, len(body.Descriptors))
 	for bucket := range endIndexes {
 		endIndexes[bucket] = body.Descriptors[bucket].EndIndex
 	}
-	return state.Block{Number: body.Header.Number, Transfers: body.Transfers, IDs: ids, EndIndexes: endIndexes}
+	return endIndexes
 }
 
 // ExecuteSealed executes a sealed or final block, which can no longer be rejected. It checks only that body is
 // the header's: the payload hashes cover every byte of the transfers, signatures included.
-func ExecuteSealed(parent state.View, body *blockstore.Body, ids []protocol.Hash) (*Block, error) {
-	execution, err := parent.Execute(NewStateBlock(body, ids))
+func ExecuteSealed(epoch *protocol.Epoch, parent state.View, body *blockstore.Body, ids []protocol.Hash) (*Block, error) {
+	execution, err := parent.Execute(NewStateBlock(epoch, body, ids))
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +83,7 @@ func VerifyFinalBlock(chain *protocol.Chain, final *wire.FinalBlock) ([]protocol
 
 // NewSealedBody returns the message with which a gateway executes block, whose header is sealed's.
 func NewSealedBody(sealed *protocol.SealedHeader, block *Block) *wire.SealedBody {
-	endIndexes, _ := binary.Append(nil, binary.BigEndian, NewStateBlock(block.Body, nil).EndIndexes) // Encoding cannot fail.
+	endIndexes, _ := binary.Append(nil, binary.BigEndian, listEndIndexes(block.Body)) // Encoding cannot fail.
 	return &wire.SealedBody{Sealed: *sealed, EndIndexes: endIndexes, Transfers: block.Body.Transfers}
 }
 
@@ -91,7 +95,7 @@ func ExecuteSealedBody(chain *protocol.Chain, parent state.View, message *wire.S
 		return nil, ErrNotReproduced
 	}
 	ids := protocol.ComputeTransferIDs(chain.ID, message.Transfers)
-	execution, err := parent.Execute(state.Block{Number: header.Number, Transfers: message.Transfers, IDs: ids, EndIndexes: endIndexes})
+	execution, err := parent.Execute(state.Block{Number: header.Number, Transfers: message.Transfers, IDs: ids, EndIndexes: endIndexes, Epoch: chain.GetEpoch(header.Number)})
 	if err != nil {
 		return nil, err
 	}
@@ -112,12 +116,21 @@ func (e *TransferError) Unwrap() error { return e.Err }
 
 // VerifyTransfers makes the stateless checks of transfers on all cores. Its error is a *TransferError.
 func VerifyTransfers(epoch *protocol.Epoch, transfers []protocol.Transfer) error {
+	return verifyInChunks(epoch.VerifyTransfers, transfers)
+}
+
+// VerifyCommittedTransfers is VerifyTransfers with protocol.Epoch.VerifyCommittedTransfers.
+func VerifyCommittedTransfers(epoch *protocol.Epoch, transfers []protocol.Transfer) error {
+	return verifyInChunks(epoch.VerifyCommittedTransfers, transfers)
+}
+
+func verifyInChunks(verify func([]protocol.Transfer) ([]protocol.Hash, []error), transfers []protocol.Transfer) error {
 	if len(transfers) == 0 {
 		return nil
 	}
 	chunkSize := min(max(len(transfers)/runtime.GOMAXPROCS(0)+1, minSignatureChunkSize), maxSignatureChunkSize)
 	return parallel.RunChunks(len(transfers), chunkSize, func(start, end int) error {
-		_, errs := epoch.VerifyTransfers(transfers[start:end])
+		_, errs := verify(transfers[start:end])
 		for offset, err := range errs {
 			if err != nil {
 				return &TransferError{start + offset, err}

@@ -32,6 +32,9 @@ func Open(store *blockstore.Store, records *records.Store, loadGenesisState func
 	if err != nil {
 		return nil, err
 	}
+	if err := accounts.CheckDeposits(store.Chain.GetEpoch(store.GetHead().Header.Number)); err != nil {
+		return nil, err
+	}
 	return &Ledger{Store: store, Records: records, accounts: accounts, replayed: replayed}, nil
 }
 

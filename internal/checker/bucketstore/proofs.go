@@ -53,19 +53,19 @@ func (s *Store) appendProofs(answer *wire.ReceiptAnswer, entry *indexEntry, data
 		return err
 	}
 	ids := protocol.ComputeTransferIDs(s.chain.ID, payload.Transfers)
-	results := protocol.NewResultTree(ids, payload.Results)
+	results := protocol.NewResultTreeWithFees(ids, payload.Results, payload.PaidFees)
 	var indexes []int
 	for index, id := range ids {
 		if isRequested[id] || payload.Results[index] != protocol.ResultSkipped && isRequested[ComputeNonceID(&payload.Transfers[index])] {
 			indexes = append(indexes, index)
 			proof := protocol.NewTransactionProof(data.Bucket, data.Current, results, index, payload.Transfers[index], payload.Results[index])
-			answer.Transactions = append(answer.Transactions, proof)
+			answer.Transactions = append(answer.Transactions, proof.WithPaidFee(payload.PaidFees, index))
 		}
 	}
 	if len(payload.Multiproof) == 0 {
 		return nil
 	}
-	state, touched, err := replayPayload(entry, data, &payload)
+	state, touched, err := replayPayload(s.chain.GetEpoch(entry.number), entry, data, &payload)
 	if err != nil {
 		return err
 	}
@@ -86,19 +86,17 @@ func (s *Store) appendProofs(answer *wire.ReceiptAnswer, entry *indexEntry, data
 }
 
 // replayPayload returns the touched accounts after a verified bucket.
-func replayPayload(entry *indexEntry, data *protocol.BucketData, payload *protocol.Payload) (*trie.Partial, protocol.TouchedKeys, error) {
+func replayPayload(epoch *protocol.Epoch, entry *indexEntry, data *protocol.BucketData, payload *protocol.Payload) (*trie.Partial, *protocol.ExecutionPlan, error) {
 	root := entry.parentRoot
 	if data.Bucket > 0 {
 		root = data.Previous.Descriptor.StateRoot
 	}
-	touched := protocol.GetTouchedKeys(payload.Transfers)
+	touched := epoch.NewExecutionPlan(payload.Transfers)
 	state, err := trie.OpenMultiproof(root, touched.Keys, payload.Multiproof)
 	if err != nil {
 		return nil, touched, err
 	}
-	for index := range payload.Transfers {
-		protocol.ApplyTransfer(&payload.Transfers[index], entry.number, &state.Slots[touched.SenderIndexes[index]], &state.Slots[touched.RecipientIndexes[index]])
-	}
+	touched.Execute(state.Slots, entry.number)
 	state.ComputeRoot()
 	return state, touched, nil
 }

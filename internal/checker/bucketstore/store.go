@@ -113,7 +113,7 @@ func (s *Store) Add(block *protocol.BlockContext, data *protocol.BucketData, res
 	s.cache.add(key, data, hasListedTransfer)
 	s.index.add(entry)
 	if s.hasDisk {
-		bucket := unwrittenBucket{entry, block.Header.TimestampMS, *data, protocol.Payload{Transfers: payload.Transfers, Results: payload.Results}}
+		bucket := unwrittenBucket{entry, block.Header.TimestampMS, *data, protocol.Payload{Transfers: payload.Transfers, Results: payload.Results, PaidFees: payload.PaidFees}}
 		bucket.data.Payload = nil
 		s.unwritten, s.unwrittenSize = append(s.unwritten, bucket), s.unwrittenSize+getCachedSize(data)-len(payload.Multiproof)
 		s.addedCount++

@@ -81,7 +81,7 @@ func (s *Signer) VerifyLimit(host int, limit *wire.SigningLimit) error {
 }
 
 func (s *Signer) buildLimitMessage(lastNumber uint64) []byte {
-	return protocol.BuildMessage("limit", s.options.Chain.ID, binary.BigEndian.AppendUint64(nil, lastNumber))
+	return s.options.Chain.GetLatestEpoch().BuildVersionedMessage("limit", binary.BigEndian.AppendUint64(nil, lastNumber))
 }
 
 // HasLimits reports whether the record has the last number of this host or of any other.

@@ -58,7 +58,7 @@ type Forwarder struct {
 type pendingTransfer struct {
 	sender        protocol.Address
 	nonce, expiry uint64
-	signature     protocol.Ed25519Signature
+	signatures    [2]protocol.Ed25519Signature
 	// attempt is the latest one, or nil.
 	attempt atomic.Pointer[forwardAttempt]
 }
@@ -112,8 +112,8 @@ func (f *Forwarder) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.H
 		case refusal != nil:
 			errs[index] = refusal
 		default:
-			// The ID does not cover the signature.
-			if entry, exists := f.pending.Peek(ids[index]); !exists || entry.signature != transfer.Signature {
+			// The ID does not cover the signatures.
+			if entry, exists := f.pending.Peek(ids[index]); !exists || entry.signatures != getSignatures(transfer) {
 				unverified, indexes = append(unverified, *transfer), append(indexes, index)
 			}
 		}
@@ -126,6 +126,10 @@ func (f *Forwarder) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.H
 		}
 	}
 	return ids, errs
+}
+
+func getSignatures(transfer *protocol.Transfer) [2]protocol.Ed25519Signature {
+	return [2]protocol.Ed25519Signature{transfer.Signature, transfer.GetSponsorSignature()}
 }
 
 func listSenders(transfers []protocol.Transfer) []protocol.Address {
@@ -175,7 +179,7 @@ func (f *Forwarder) ForwardTransfers(transfers []protocol.Transfer, ids []protoc
 		if errs[index] == nil && accounts == nil {
 			errs[index] = errNoState
 		}
-		entry := &pendingTransfer{sender: senders[index], nonce: transfers[index].Nonce, expiry: transfers[index].Expiry, signature: transfers[index].Signature}
+		entry := &pendingTransfer{sender: senders[index], nonce: transfers[index].Nonce, expiry: transfers[index].Expiry, signatures: getSignatures(&transfers[index])}
 		if errs[index] != nil || !entry.isIncludable(head, accounts[index]) {
 			continue
 		}

@@ -50,7 +50,7 @@ func NewBlock(chainID protocol.Hash, block *protocol.Block, ids []protocol.Hash)
 	for bucket := range b.getResultTrees {
 		b.getResultTrees[bucket] = sync.OnceValue(func() *protocol.MerkleTree {
 			start, end := getBucketRange(b.Descriptors, bucket)
-			return protocol.NewResultTree(b.GetIDs()[start:end], b.Results[start:end])
+			return protocol.NewResultTreeWithFees(b.GetIDs()[start:end], b.Results[start:end], protocol.SlicePaidFees(b.PaidFees, int(start), int(end)))
 		})
 	}
 	return b
@@ -82,6 +82,7 @@ func (f Final) ProveTransaction(index uint32) *Transaction {
 	bucket := FindBucket(b.Descriptors, index)
 	start, _ := getBucketRange(b.Descriptors, bucket)
 	descriptor := protocol.DescriptorProof{Descriptor: b.Descriptors[bucket], Path: b.getDescriptorTree().Path(bucket)}
-	proof := protocol.NewTransactionProof(uint32(bucket), descriptor, b.getResultTrees[bucket](), int(index-start), b.Transfers[index], b.Results[index])
+	proof := protocol.NewTransactionProof(uint32(bucket), descriptor, b.getResultTrees[bucket](), int(index-start), b.Transfers[index], b.Results[index]).
+		WithPaidFee(b.PaidFees, int(index))
 	return &Transaction{Certificate: f.Certificate, Proof: &proof, Position: Position{b.Header.Number, index}}
 }

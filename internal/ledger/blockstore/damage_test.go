@@ -19,6 +19,7 @@ func (f *fixture) fetchMissingBlocks() {
 		block := final.Block
 		execution, err := f.accounts.Execute(state.Block{
 			Number: block.Header.Number, Transfers: block.Transfers, IDs: block.GetIDs(), EndIndexes: state.CutBuckets(len(block.Transfers), len(block.Descriptors)),
+			Epoch: f.config.Chain.GetEpoch(block.Header.Number),
 		})
 		f.check(err)
 		f.store.Publish(final)

@@ -1,6 +1,8 @@
 package blockstore
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -12,6 +14,8 @@ import (
 type finalRecord struct {
 	Certificate protocol.Certificate
 	Results     []byte
+	// PaidFees has the fee of each failed transaction of version 3, as 8 bytes in the order of Results.
+	PaidFees []byte `cbor:",omitempty"`
 	// EndIndexes has that field of each descriptor, so that a receipt does not read them. It is absent in layout 1.
 	EndIndexes []uint32
 	// Size is the block's part of metadata.StoredBytes.
@@ -53,7 +57,9 @@ func encodeFinal(final Final, hasBody bool) (entries []storage.Entry, size uint6
 		}
 	}
 	for index, result := range block.Results {
-		record.Results[index] = byte(result)
+		if record.Results[index] = byte(result); result == protocol.ResultFailed && block.PaidFees != nil {
+			record.PaidFees = binary.BigEndian.AppendUint64(record.PaidFees, block.PaidFees[index])
+		}
 		record.Size += uint64(block.Transfers[index].Size() + transferOverhead)
 	}
 	if !hasBody {
@@ -111,6 +117,20 @@ func (r *finalRecord) getResults(start, end uint32) ([]protocol.Result, error) {
 	return results, nil
 }
 
+// getPaidFees returns protocol.Block.PaidFees for the transactions [start, end), for which getResults has succeeded.
+func (r *finalRecord) getPaidFees(start, end uint32) []uint64 {
+	if len(r.PaidFees) == 0 {
+		return nil
+	}
+	paidFees, offset := make([]uint64, end-start), 8*bytes.Count(r.Results[:start], []byte{byte(protocol.ResultFailed)})
+	for index, result := range r.Results[start:end] {
+		if protocol.Result(result) == protocol.ResultFailed && offset+8 <= len(r.PaidFees) {
+			paidFees[index], offset = binary.BigEndian.Uint64(r.PaidFees[offset:]), offset+8
+		}
+	}
+	return paidFees
+}
+
 func (s *Store) readFinal(number uint64) (final Final, err error) {
 	err = s.readStored(number, func() error {
 		final, err = s.decodeFinal(number)
@@ -132,5 +152,8 @@ func (s *Store) decodeFinal(number uint64) (Final, error) {
 	}
 	results, err := record.getResults(0, uint32(len(body.Transfers)))
 	block := &protocol.Block{Header: *header, Descriptors: body.Descriptors, Transfers: body.Transfers, Results: results}
+	if err == nil {
+		block.PaidFees = record.getPaidFees(0, uint32(len(results)))
+	}
 	return Final{Certificate: &record.Certificate, Block: NewBlock(s.Chain.ID, block, nil)}, err
 }

@@ -26,8 +26,9 @@ type outline struct {
 // provableBucket is a stored bucket with its descriptor proof and result tree. It is immutable.
 type provableBucket struct {
 	storedBucket
-	results []protocol.Result
-	tree    *protocol.MerkleTree
+	results  []protocol.Result
+	paidFees []uint64
+	tree     *protocol.MerkleTree
 }
 
 // readTransaction proves a final transaction, with the errors of GetFinal. It reads only the transaction's bucket.
@@ -50,7 +51,8 @@ func (s *Store) readTransaction(position Position) (transaction *Transaction, er
 			return err
 		}
 		index := int(position.Index - start)
-		proof := protocol.NewTransactionProof(uint32(bucketIndex), *bucket.descriptor, bucket.tree, index, bucket.transfers[index], bucket.results[index])
+		proof := protocol.NewTransactionProof(uint32(bucketIndex), *bucket.descriptor, bucket.tree, index, bucket.transfers[index], bucket.results[index]).
+			WithPaidFee(bucket.paidFees, index)
 		transaction = &Transaction{Certificate: &block.record.Certificate, Proof: &proof, Position: position}
 		return nil
 	})
@@ -121,7 +123,8 @@ func (s *Store) readProvableBucket(block *outline, index int, start, end uint32)
 	if err != nil {
 		return nil, err
 	}
-	bucket := &provableBucket{stored, results, protocol.NewResultTree(protocol.ComputeTransferIDs(s.Chain.ID, stored.transfers), results)}
+	paidFees := block.record.getPaidFees(start, end)
+	bucket := &provableBucket{stored, results, paidFees, protocol.NewResultTreeWithFees(protocol.ComputeTransferIDs(s.Chain.ID, stored.transfers), results, paidFees)}
 	s.buckets.Add(key, bucket)
 	return bucket, nil
 }

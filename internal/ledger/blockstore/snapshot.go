@@ -103,7 +103,7 @@ func (s *Store) replayBlocks(accounts *state.State, head *protocol.Certificate) 
 		}
 		head = final.Certificate
 		if err == nil {
-			err = replay.AddBlock(number, final.Block.Header.StateRoot, final.Block.Transfers)
+			err = replay.AddBlock(s.Chain.GetEpoch(number), number, final.Block.Header.StateRoot, final.Block.Transfers)
 		}
 		if err != nil {
 			return progress, fmt.Errorf("replaying number %d: %w", number, err)

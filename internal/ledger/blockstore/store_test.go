@@ -94,11 +94,11 @@ func (f *fixture) execute(transferCount int) (Final, *state.ChangeSet) {
 	}
 	execution, err := f.accounts.Execute(state.Block{
 		Number: parent.Header.Number + 1, Transfers: transfers, IDs: protocol.ComputeTransferIDs(chain.ID, transfers),
-		EndIndexes: state.CutBuckets(transferCount, int(chain.GetGenesisEpoch().BucketCount)),
+		EndIndexes: state.CutBuckets(transferCount, int(chain.GetGenesisEpoch().BucketCount)), Epoch: chain.GetLatestEpoch(),
 	})
 	f.check(err)
 	header := chain.NewHeader(&parent.Header, parent, parent.Header.Height+1+f.random.Uint64N(2), f.random.Uint64(), execution.Descriptors)
-	block := &protocol.Block{Header: header, Descriptors: execution.Descriptors, Transfers: transfers, Results: execution.Results}
+	block := &protocol.Block{Header: header, Descriptors: execution.Descriptors, Transfers: transfers, Results: execution.Results, PaidFees: execution.PaidFees}
 	return Final{Certificate: &protocol.Certificate{Header: header}, Block: NewBlock(chain.ID, block, nil)}, execution.Changes
 }
 

@@ -129,7 +129,7 @@ func (s *Syncer) backfill(source wire.Peer, blocks []wire.FinalBlock) {
 		if verified, invalid = verifyBlocks(s.Chain, source, blocks); invalid == nil {
 			invalid = parallel.RunChunks(len(blocks), 1, func(index, _ int) error {
 				block := &blocks[index].Block
-				return ledger.VerifyTransfers(s.Chain.GetEpoch(block.Header.Number), block.Transfers)
+				return ledger.VerifyCommittedTransfers(s.Chain.GetEpoch(block.Header.Number), block.Transfers)
 			})
 		}
 		if invalid != nil {

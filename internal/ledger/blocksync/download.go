@@ -167,7 +167,10 @@ func (d *download) handleManifest(message *wire.SnapshotManifest) {
 		if manifest.Number < d.minNumber {
 			return nil, errUnusableSource
 		}
-		return state.AppendFileHeader(blockstore.EncodeSnapshotPrefix(d.certificate), message.Manifest), d.Chain.VerifyCertificate(d.certificate)
+		if err := d.Chain.VerifyCertificate(d.certificate); err != nil {
+			return nil, err
+		}
+		return state.AppendFileHeader(blockstore.EncodeSnapshotPrefix(d.certificate), message.Manifest), manifest.CheckDeposits(d.Chain.GetEpoch(manifest.Number))
 	}, func() {
 		d.deadline = d.Uptime + d.period
 		d.Follower.AcceptCertificate(d.certificate, func() {

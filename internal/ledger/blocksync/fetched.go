@@ -69,7 +69,7 @@ func (s *Syncer) executeNextBlocks() {
 		}
 	})
 	s.Loop.Go(func() func() {
-		executed, err = executeBlocks(s.Ledger.GetState(), batch)
+		executed, err = executeBlocks(s.Chain, s.Ledger.GetState(), batch)
 		return finish
 	})
 	for _, block := range batch {
@@ -78,11 +78,11 @@ func (s *Syncer) executeNextBlocks() {
 }
 
 // executeBlocks returns the blocks before the first one that fails.
-func executeBlocks(accounts *state.State, blocks []verifiedBlock) (executed []ledger.FinalBlock, _ error) {
+func executeBlocks(chain *protocol.Chain, accounts *state.State, blocks []verifiedBlock) (executed []ledger.FinalBlock, _ error) {
 	var parent *state.ChangeSet
 	for _, final := range blocks {
 		body := &blockstore.Body{Header: final.Block.Header, Descriptors: final.Block.Descriptors, Transfers: final.Block.Transfers}
-		block, err := ledger.ExecuteSealed(accounts.NewView(parent), body, final.ids)
+		block, err := ledger.ExecuteSealed(chain.GetEpoch(body.Header.Number), accounts.NewView(parent), body, final.ids)
 		if err != nil {
 			return executed, fmt.Errorf("number %d: %w", body.Header.Number, err)
 		}

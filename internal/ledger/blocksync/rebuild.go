@@ -97,7 +97,7 @@ func (r *rebuild) addBuckets(buckets ...*rebuiltBucket) {
 	}
 	for _, bucket := range r.buckets {
 		if bucket != nil {
-			block.Transfers, block.Results = append(block.Transfers, bucket.payload.Transfers...), append(block.Results, bucket.payload.Results...)
+			block.AppendTransactions(&bucket.payload)
 			r.ids = append(r.ids, bucket.ids...)
 		}
 	}
@@ -115,8 +115,8 @@ func (b *rebuiltBucket) verify(chain *protocol.Chain, header *protocol.Header) e
 	}
 	descriptor := &b.Current.Descriptor
 	b.ids, b.Payload, b.payload.Multiproof = protocol.ComputeTransferIDs(chain.ID, b.payload.Transfers), nil, nil
-	if len(b.ids) != int(descriptor.TransactionCount) || protocol.NewResultTree(b.ids, b.payload.Results).Root() != descriptor.ResultRoot {
+	if len(b.ids) != int(descriptor.TransactionCount) || protocol.NewResultTreeWithFees(b.ids, b.payload.Results, b.payload.PaidFees).Root() != descriptor.ResultRoot {
 		return fmt.Errorf("%w: transactions of bucket %d", protocol.ErrUncommitted, b.Bucket)
 	}
-	return ledger.VerifyTransfers(chain.GetEpoch(header.Number), b.payload.Transfers)
+	return ledger.VerifyCommittedTransfers(chain.GetEpoch(header.Number), b.payload.Transfers)
 }

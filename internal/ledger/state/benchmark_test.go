@@ -115,7 +115,7 @@ func BenchmarkReplay100Blocks(b *testing.B) {
 		replay := buildLargeState().NewReplay()
 		b.StartTimer()
 		for index, block := range blocks {
-			must(0, replay.AddBlock(block.Number, roots[index], block.Transfers))
+			must(0, replay.AddBlock(testEpoch, block.Number, roots[index], block.Transfers))
 		}
 		must(0, replay.Flush())
 	}

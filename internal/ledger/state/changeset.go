@@ -7,9 +7,10 @@ import "github.com/sitarapay/bucketchain/protocol/trie"
 type ChangeSet struct {
 	base, result version
 	// parent produced base. Commit clears it under the state's lock, so that a chain of change sets stays short.
-	parent  *ChangeSet
-	root    nodeRef
-	patches []patch // one per subtree of the cut, then one for the branches above them
+	parent   *ChangeSet
+	root     nodeRef
+	patches  []patch // one per subtree of the cut, then one for the branches above them
+	deposits depositChanges
 }
 
 // version identifies the contents and the node IDs of a tree.

@@ -28,6 +28,7 @@ func (s *State) Commit(changes *ChangeSet) error {
 	s.tree.branches.grow(int(changes.result.branchCount - s.branchCount))
 	s.tree.leaves.grow(int(changes.result.leafCount - s.leafCount))
 	parallel.Run(getWorkerCount(leafCount), len(changes.patches), func(index int) { changes.patches[index].apply(s.tree) })
+	s.deposits.applyChanges(&changes.deposits)
 	s.tree.root, s.version, changes.parent = changes.root.id, changes.result, nil
 	return nil
 }

@@ -23,12 +23,16 @@ type Block struct {
 	IDs []protocol.Hash
 	// EndIndexes holds each bucket's Descriptor.EndIndex: they never decrease, and the last is len(Transfers).
 	EndIndexes []uint32
+	// Epoch is that of Number.
+	Epoch *protocol.Epoch
 }
 
 // Execution is the output of Execute. It shares no memory with the input.
 type Execution struct {
 	// Results is parallel to Block.Transfers.
 	Results []protocol.Result
+	// PaidFees is as in protocol.Block.
+	PaidFees []uint64
 	// Descriptors and Payloads, the encoded protocol.Payload values, have one entry per bucket.
 	Descriptors []protocol.Descriptor
 	Payloads    [][]byte
@@ -64,9 +68,9 @@ func (v View) Execute(block Block) (*Execution, error) {
 	}
 	defer v.state.spareUpdate.Store(u)
 	bucketCount := len(block.EndIndexes)
-	err := u.loadTransfers(v, block.Number-1, bucketCount, len(block.Transfers), func(index int) []protocol.Transfer {
+	err := u.loadTransfers(v, block.Number-1, bucketCount, len(block.Transfers), func(index int) *protocol.ExecutionPlan {
 		start, end := block.getRange(index)
-		return block.Transfers[start:end]
+		return block.Epoch.NewExecutionPlan(block.Transfers[start:end])
 	})
 	if err != nil {
 		return nil, err
@@ -78,10 +82,12 @@ func (v View) Execute(block Block) (*Execution, error) {
 	}
 	// This is the only sequential step.
 	for index := range u.buckets {
-		start, end := block.getRange(index)
-		execution.Results = u.buckets[index].applyTransfers(execution.Results, block.Number, block.Transfers[start:end])
+		results, paidFees := u.buckets[index].applyTransfers(block.Number)
+		execution.PaidFees = protocol.AppendPaidFees(execution.PaidFees, len(execution.Results), paidFees, len(results))
+		execution.Results = append(execution.Results, results...)
 	}
 	execution.Changes = u.hashPartitions(block.Number)
+	execution.Changes.deposits.addBlock(block.Epoch, block.Transfers, execution.Results)
 	parallel.RunWorkers(len(u.workers), bucketCount, func(worker, index int) {
 		execution.encodeBucket(&block, u, &u.workers[worker], index)
 	})
@@ -95,37 +101,36 @@ func (v View) Execute(block Block) (*Execution, error) {
 	return execution, nil
 }
 
-// loadTransfers makes one bucket of u for each list of transfers, and loads their accounts from v.
-func (u *update) loadTransfers(v View, baseNumber uint64, bucketCount, transferCount int, get func(index int) []protocol.Transfer) error {
+// loadTransfers makes one bucket of u for each plan, and loads their accounts from v.
+func (u *update) loadTransfers(v View, baseNumber uint64, bucketCount, transferCount int, newPlan func(index int) *protocol.ExecutionPlan) error {
 	u.buckets = resize(u.buckets, bucketCount)
 	parallel.Run(getWorkerCount(2*transferCount), bucketCount, func(index int) {
-		b, touched := &u.buckets[index], protocol.GetTouchedKeys(get(index))
-		b.keys, b.senders, b.recipients = touched.Keys, touched.SenderIndexes, touched.RecipientIndexes
+		plan := newPlan(index)
+		u.buckets[index].keys, u.buckets[index].plan = plan.Keys, plan
 	})
 	return u.load(v, baseNumber)
 }
 
-// applyTransfers executes the bucket's transfers in the block with the given number, and appends their results.
-func (b *bucket) applyTransfers(results []protocol.Result, number uint64, transfers []protocol.Transfer) []protocol.Result {
+// applyTransfers executes the bucket's transfers in the block with the given number. It releases the plan, which refers to them.
+func (b *bucket) applyTransfers(number uint64) (results []protocol.Result, paidFees []uint64) {
 	b.readSlots()
-	for i := range transfers {
-		results = append(results, protocol.ApplyTransfer(&transfers[i], number, &b.slots[b.senders[i]], &b.slots[b.recipients[i]]))
-	}
+	results, paidFees = b.plan.Execute(b.slots, number)
 	b.writeSlots()
-	return results
+	b.plan = nil
+	return results, paidFees
 }
 
 func (e *Execution) encodeBucket(block *Block, u *update, w *worker, index int) {
 	start, end := block.getRange(index)
 	proof, stateRoot := u.proveBucket(w, index)
-	payload := protocol.Payload{Transfers: block.Transfers[start:end], Results: e.Results[start:end], Multiproof: proof}
+	payload := protocol.Payload{Transfers: block.Transfers[start:end], Results: e.Results[start:end], PaidFees: protocol.SlicePaidFees(e.PaidFees, start, end), Multiproof: proof}
 	encoded := payload.Encode()
 	e.Payloads[index] = encoded
 	e.Descriptors[index] = protocol.Descriptor{
 		StateRoot:        stateRoot,
 		EndIndex:         uint32(end),
 		TransactionCount: uint32(end - start),
-		ResultRoot:       protocol.NewResultTree(block.IDs[start:end], payload.Results).Root(),
+		ResultRoot:       protocol.NewResultTreeWithFees(block.IDs[start:end], payload.Results, payload.PaidFees).Root(),
 		PayloadSize:      uint32(len(encoded)),
 		PayloadHash:      protocol.HashPayload(encoded),
 	}

@@ -43,8 +43,10 @@ func makeModel(leaves []trie.Leaf) model {
 	return accounts
 }
 
+var testEpoch = protocol.NewChain(protocol.Spec{}, nil, nil).GetGenesisEpoch()
+
 func makeBlock(number uint64, transfers []protocol.Transfer, bucketCount int) Block {
-	return Block{number, transfers, protocol.ComputeTransferIDs(protocol.Hash{}, transfers), CutBuckets(len(transfers), bucketCount)}
+	return Block{number, transfers, protocol.ComputeTransferIDs(protocol.Hash{}, transfers), CutBuckets(len(transfers), bucketCount), testEpoch}
 }
 
 // workload makes transfers with valid nonces. 2% of them create their recipient.
@@ -189,7 +191,7 @@ func TestPayloadsPassVerifyBucket(t *testing.T) {
 	parent := &protocol.Certificate{}
 	parent.Header.StateRoot = s.root
 	for _, count := range []int{0, 30, 400} {
-		execution := must(s.Execute(Block{1, transfers[:count], protocol.ComputeTransferIDs(chain.ID, transfers[:count]), CutBuckets(count, 100)}))
+		execution := must(s.Execute(Block{1, transfers[:count], protocol.ComputeTransferIDs(chain.ID, transfers[:count]), CutBuckets(count, 100), testEpoch}))
 		header := chain.NewHeader(&parent.Header, parent, 1, 1, execution.Descriptors)
 		context := must(chain.NewBlockContext(&header, nil, parent, nil))
 		for index, data := range protocol.NewBucketData(execution.Descriptors, execution.Payloads) {
@@ -204,11 +206,11 @@ func TestMalformedAndStaleInputsAreRefused(t *testing.T) {
 	s, other, load := must(Build(0, makeAccounts(20, 100))), must(Build(0, makeAccounts(20, 100))), newWorkload(20, false)
 	valid := makeBlock(1, load.makeTransfers(4), 2)
 	for _, endIndexes := range [][]uint32{nil, {3}, {5}, {5, 4}, {2, 1, 4}, {math.MaxUint32, 4}} {
-		if _, err := s.Execute(Block{1, valid.Transfers, valid.IDs, endIndexes}); !errors.Is(err, ErrInvalidBlock) {
+		if _, err := s.Execute(Block{1, valid.Transfers, valid.IDs, endIndexes, testEpoch}); !errors.Is(err, ErrInvalidBlock) {
 			t.Errorf("end indexes %v: error is %v, expected ErrInvalidBlock", endIndexes, err)
 		}
 	}
-	if _, err := s.Execute(Block{1, valid.Transfers, nil, valid.EndIndexes}); !errors.Is(err, ErrInvalidBlock) {
+	if _, err := s.Execute(Block{1, valid.Transfers, nil, valid.EndIndexes, testEpoch}); !errors.Is(err, ErrInvalidBlock) {
 		t.Errorf("missing IDs: error is %v, expected ErrInvalidBlock", err)
 	}
 	first, second := must(s.Execute(valid)), must(s.Execute(makeBlock(1, nil, 2)))
@@ -277,17 +279,17 @@ func TestReplayReachesTheExecutedStateAndRefusesAWrongRoot(t *testing.T) {
 	for index, count := range []int{10, 0, maxReplayTransfers, 0, 700, 3} {
 		block := makeBlock(uint64(index+1), load.makeTransfers(count), 3)
 		execution := must(executed.Execute(block))
-		if err := errors.Join(executed.Commit(execution.Changes), replay.AddBlock(block.Number, execution.StateRoot, block.Transfers)); err != nil {
+		if err := errors.Join(executed.Commit(execution.Changes), replay.AddBlock(testEpoch, block.Number, execution.StateRoot, block.Transfers)); err != nil {
 			t.Fatal(err)
 		}
 	}
 	if err := replay.Flush(); err != nil {
 		t.Fatal(err)
 	}
-	if err := replay.AddBlock(8, executed.root, nil); !errors.Is(err, ErrStale) {
+	if err := replay.AddBlock(testEpoch, 8, executed.root, nil); !errors.Is(err, ErrStale) {
 		t.Errorf("a gap gave error %v, expected ErrStale", err)
 	}
-	if err := errors.Join(replay.AddBlock(7, executed.root, load.makeTransfers(1)), replay.Flush()); !errors.Is(err, ErrInvalidBlock) {
+	if err := errors.Join(replay.AddBlock(testEpoch, 7, executed.root, load.makeTransfers(1)), replay.Flush()); !errors.Is(err, ErrInvalidBlock) {
 		t.Errorf("a wrong root gave error %v, expected ErrInvalidBlock", err)
 	}
 	if !bytes.Equal(encodeState(replayed), encodeState(executed)) {

@@ -36,7 +36,7 @@ func (s *Snapshot) WriteTo(writer io.Writer) (total int64, _ error) {
 		if total += int64(count); err != nil {
 			return total, fmt.Errorf("write snapshot at offset %d: %w", total, err)
 		}
-		if index == len(s.chunks) {
+		if index == s.GetChunkCount() {
 			return total, nil
 		}
 		part = AppendFileRecord(part[:0], s.EncodeChunk(index))

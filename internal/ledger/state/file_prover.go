@@ -31,7 +31,7 @@ func OpenFileProver(file io.ReaderAt) (*FileProver, error) {
 	p.nodeHashes = foldCut(manifest.cut, func(index int) trie.Hash { return manifest.hashes[index] },
 		func(_ *cutNode[struct{}], left, right trie.Hash) trie.Hash { return trie.HashBranch(left, right) })
 	offset, err := reader.Seek(0, io.SeekCurrent)
-	for index := 0; index < manifest.GetChunkCount() && err == nil; index++ {
+	for index := 0; index < len(manifest.chunks) && err == nil; index++ {
 		var size [4]byte
 		err = readFull(io.NewSectionReader(file, offset, int64(len(size))), size[:])
 		p.offsets, offset = append(p.offsets, offset), offset+int64(len(size))+int64(binary.BigEndian.Uint32(size[:]))

@@ -9,14 +9,15 @@ import (
 )
 
 const (
-	snapshotVersion    = 1
-	manifestHeaderSize = 1 + 8 + 32 // version, number, root
-	manifestEntrySize  = 2 + 32     // depth, hash
-	accountSize        = 32 + 8 + 8 // key, balance, nonce
-	maxChunkAccounts   = 1 << 14
+	// A manifest has depositSnapshotVersion, and a depositRange after its header, once a deposit has executed.
+	snapshotVersion, depositSnapshotVersion = 1, 2
+	manifestHeaderSize                      = 1 + 8 + 32 // version, number, root
+	manifestEntrySize                       = 2 + 32     // depth, hash
+	accountSize                             = 32 + 8 + 8 // key, balance, nonce
+	maxChunkAccounts                        = 1 << 14
 
 	// MaxManifestSize is the limit of an encoded manifest, enough for 2^31 accounts with uniform keys.
-	MaxManifestSize = manifestHeaderSize + manifestEntrySize<<18
+	MaxManifestSize = manifestHeaderSize + depositRangeSize + manifestEntrySize<<18
 	// MaxChunkSize is the limit of an encoded chunk.
 	MaxChunkSize = maxChunkAccounts * accountSize
 )
@@ -34,14 +35,20 @@ type Manifest struct {
 	cut    *cut[struct{}]
 	hashes []trie.Hash // per subtree of the cut
 	chunks []int       // per chunk, its subtree; empty subtrees have no chunk
+	// deposits describes the chunks that follow those of the accounts.
+	deposits depositRange
 }
 
 // GetChunkCount returns the number of chunks.
-func (m *Manifest) GetChunkCount() int { return len(m.chunks) }
+func (m *Manifest) GetChunkCount() int { return len(m.chunks) + m.deposits.countChunks() }
 
-func encodeManifest(number uint64, root trie.Hash, t *tree, c *cut[nodeID]) []byte {
+func encodeManifest(number uint64, root trie.Hash, deposits depositRange, t *tree, c *cut[nodeID]) []byte {
 	encoded := make([]byte, 0, manifestHeaderSize+len(c.subtrees)*manifestEntrySize)
 	encoded = append(binary.BigEndian.AppendUint64(append(encoded, snapshotVersion), number), root[:]...)
+	if deposits.End > 0 {
+		encoded[0] = depositSnapshotVersion
+		encoded, _ = binary.Append(encoded, binary.BigEndian, deposits) // Encoding cannot fail.
+	}
 	for index := range c.subtrees {
 		node := c.getSubtree(index)
 		hash := t.getHash(node.value)
@@ -52,16 +59,24 @@ func encodeManifest(number uint64, root trie.Hash, t *tree, c *cut[nodeID]) []by
 
 // DecodeManifest parses untrusted bytes and checks that the listed subtrees cover all keys and hash to the stated root.
 func DecodeManifest(encoded []byte) (*Manifest, error) {
-	size := len(encoded)
-	if size <= manifestHeaderSize || size > MaxManifestSize || (size-manifestHeaderSize)%manifestEntrySize != 0 {
-		return nil, fmt.Errorf("%w: manifest has %d bytes, expected %d plus a positive multiple of %d, at most %d",
-			ErrInvalidSnapshot, size, manifestHeaderSize, manifestEntrySize, MaxManifestSize)
+	size, headerSize := len(encoded), manifestHeaderSize
+	if size > 0 && encoded[0] == depositSnapshotVersion {
+		headerSize += depositRangeSize
 	}
-	if encoded[0] != snapshotVersion {
-		return nil, fmt.Errorf("%w: manifest version is %d, expected %d", ErrInvalidSnapshot, encoded[0], snapshotVersion)
+	if size <= headerSize || size > MaxManifestSize || (size-headerSize)%manifestEntrySize != 0 {
+		return nil, fmt.Errorf("%w: manifest has %d bytes, expected %d plus a positive multiple of %d, at most %d",
+			ErrInvalidSnapshot, size, headerSize, manifestEntrySize, MaxManifestSize)
+	}
+	if encoded[0] != snapshotVersion && encoded[0] != depositSnapshotVersion {
+		return nil, fmt.Errorf("%w: manifest version is %d, expected %d or %d", ErrInvalidSnapshot, encoded[0], snapshotVersion, depositSnapshotVersion)
 	}
 	m := &Manifest{Number: binary.BigEndian.Uint64(encoded[1:]), Root: trie.Hash(encoded[9:])}
-	entries, valid := encoded[manifestHeaderSize:], true
+	if headerSize > manifestHeaderSize {
+		if err := m.deposits.decode(encoded[manifestHeaderSize:]); err != nil {
+			return nil, err
+		}
+	}
+	entries, valid := encoded[headerSize:], true
 	m.cut = newCut(struct{}{}, func(_ struct{}, depth int) (children [2]struct{}, split bool) {
 		if valid = valid && len(entries) > 0; !valid {
 			return children, false
@@ -100,10 +115,15 @@ func (m *Manifest) VerifyChunk(index int, chunk []byte) error {
 	return m.decodeChunk(index, chunk, s)
 }
 
-// decodeChunk parses and verifies an untrusted chunk into s.
+// decodeChunk parses and verifies an untrusted chunk into s. A chunk of deposits leaves s without accounts.
 func (m *Manifest) decodeChunk(index int, chunk []byte, s *subtree) error {
-	if index < 0 || index >= len(m.chunks) {
-		return fmt.Errorf("%w: chunk index is %d, but there are %d chunks", ErrInvalidSnapshot, index, len(m.chunks))
+	if index < 0 || index >= m.GetChunkCount() {
+		return fmt.Errorf("%w: chunk index is %d, but there are %d chunks", ErrInvalidSnapshot, index, m.GetChunkCount())
+	}
+	if index >= len(m.chunks) {
+		s.leaves, s.supply = s.leaves[:0], 0
+		_, err := m.decodeDepositChunk(index, chunk)
+		return err
 	}
 	if len(chunk) > MaxChunkSize || len(chunk)%accountSize != 0 {
 		return fmt.Errorf("%w: chunk %d has %d bytes, expected a multiple of %d, at most %d",
@@ -121,6 +141,9 @@ func (m *Manifest) decodeChunk(index int, chunk []byte, s *subtree) error {
 	}
 	if s.hash != expected {
 		return fmt.Errorf("%w: chunk %d hashes to %x, expected %x", ErrInvalidSnapshot, index, s.hash, expected)
+	}
+	if treasuryKey.HasPrefix(&node.prefix, node.depth) {
+		return m.deposits.checkTreasury(s.leaves)
 	}
 	return nil
 }

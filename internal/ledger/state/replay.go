@@ -18,9 +18,14 @@ type Replay struct {
 	state      *State
 	baseNumber uint64 // of the state
 	root       protocol.Hash
-	blocks     [][]protocol.Transfer // pending, from number baseNumber+1
-	count      int                   // of pending transfers
+	blocks     []replayedBlock // pending, from number baseNumber+1
+	count      int             // of pending transfers
 	update     update
+}
+
+type replayedBlock struct {
+	epoch     *protocol.Epoch
+	transfers []protocol.Transfer
 }
 
 // NewReplay returns a replay that starts at the state's current number.
@@ -29,13 +34,13 @@ func (s *State) NewReplay() *Replay {
 	return &Replay{state: s, baseNumber: number}
 }
 
-// AddBlock adds the next block, given its header's number and state root. transfers must not change until Flush.
+// AddBlock adds the next block, given its epoch and its header's number and state root. transfers must not change until Flush.
 // Its errors wrap ErrStale or, like those of Flush, ErrInvalidBlock.
-func (r *Replay) AddBlock(number uint64, stateRoot protocol.Hash, transfers []protocol.Transfer) error {
+func (r *Replay) AddBlock(epoch *protocol.Epoch, number uint64, stateRoot protocol.Hash, transfers []protocol.Transfer) error {
 	if expected := r.baseNumber + uint64(len(r.blocks)) + 1; number != expected {
 		return fmt.Errorf("%w: block number is %d, expected %d", ErrStale, number, expected)
 	}
-	r.blocks, r.root = append(r.blocks, transfers), stateRoot
+	r.blocks, r.root = append(r.blocks, replayedBlock{epoch, transfers}), stateRoot
 	if r.count += len(transfers); r.count >= maxReplayTransfers || len(r.blocks) == maxReplayBlocks {
 		return r.Flush()
 	}
@@ -51,15 +56,20 @@ func (r *Replay) Flush() error {
 	}
 	count, number := r.count, r.baseNumber
 	r.blocks, r.count = nil, 0
-	if err := u.loadTransfers(r.state.NewView(nil), number, len(blocks), count, func(index int) []protocol.Transfer { return blocks[index] }); err != nil {
+	newPlan := func(index int) *protocol.ExecutionPlan {
+		return blocks[index].epoch.NewExecutionPlan(blocks[index].transfers)
+	}
+	if err := u.loadTransfers(r.state.NewView(nil), number, len(blocks), count, newPlan); err != nil {
 		return err
 	}
-	var results []protocol.Result
-	for index, transfers := range blocks {
+	var deposits depositChanges
+	for index, block := range blocks {
 		number++
-		results = u.buckets[index].applyTransfers(results[:0], number, transfers)
+		results, _ := u.buckets[index].applyTransfers(number)
+		deposits.addBlock(block.epoch, block.transfers, results)
 	}
 	changes := u.hashFinalSlots(number)
+	changes.deposits = deposits
 	if root := changes.result.root; root != r.root {
 		return fmt.Errorf("%w: blocks %d to %d give state root %x, expected %s", ErrInvalidBlock, r.baseNumber+1, number, root, r.root)
 	}

@@ -12,11 +12,12 @@ type Snapshot struct {
 	Number uint64
 	Root   trie.Hash
 
-	state       *State
-	manifest    []byte
-	chunks      []snapshotChunk
-	leafCount   uint32                  // leaves with this index or a higher one were created later
-	overwritten map[nodeID]trie.Account // guarded by state.mutex; nil once closed
+	state         *State
+	manifest      []byte
+	chunks        []snapshotChunk
+	depositChunks [][]byte
+	leafCount     uint32                  // leaves with this index or a higher one were created later
+	overwritten   map[nodeID]trie.Account // guarded by state.mutex; nil once closed
 }
 
 type snapshotChunk struct {
@@ -24,7 +25,7 @@ type snapshotChunk struct {
 	accountCount uint32
 }
 
-// OpenSnapshot returns a view of the current state. It takes time proportional to the number of chunks.
+// OpenSnapshot returns a view of the current state. It takes time proportional to the number of chunks and queued deposits.
 func (s *State) OpenSnapshot() *Snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -35,7 +36,7 @@ func (s *State) OpenSnapshot() *Snapshot {
 		return s.tree.getBranch(id).children, true
 	})
 	snapshot := &Snapshot{
-		Number: s.number, Root: s.root, state: s, manifest: encodeManifest(s.number, s.root, s.tree, c),
+		Number: s.number, Root: s.root, state: s, manifest: encodeManifest(s.number, s.root, s.deposits.getRange(), s.tree, c), depositChunks: s.encodeDepositChunks(),
 		leafCount: uint32(s.tree.leaves.length), overwritten: map[nodeID]trie.Account{},
 	}
 	for index := range c.subtrees {
@@ -51,16 +52,19 @@ func (s *State) OpenSnapshot() *Snapshot {
 func (s *Snapshot) GetManifest() []byte { return s.manifest }
 
 // GetChunkCount returns the number of chunks.
-func (s *Snapshot) GetChunkCount() int { return len(s.chunks) }
+func (s *Snapshot) GetChunkCount() int { return len(s.chunks) + len(s.depositChunks) }
 
 // EncodeChunk returns a chunk, for Builder.AddChunk. index must be below GetChunkCount. A closed snapshot returns nil.
 func (s *Snapshot) EncodeChunk(index int) []byte {
-	chunk := make([]byte, 0, s.chunks[index].accountCount*accountSize)
 	s.state.mutex.RLock()
 	defer s.state.mutex.RUnlock()
 	if s.overwritten == nil {
 		return nil
 	}
+	if index >= len(s.chunks) {
+		return s.depositChunks[index-len(s.chunks)]
+	}
+	chunk := make([]byte, 0, s.chunks[index].accountCount*accountSize)
 	s.state.tree.visitLeaves(s.chunks[index].root, func(id nodeID) {
 		if id.getLeafIndex() >= s.leafCount {
 			return

@@ -19,8 +19,9 @@ var ErrStale = errors.New("input does not follow the current state")
 
 // State is the set of all accounts after a final block. Create one with Build, a Builder or ReadSnapshot.
 type State struct {
-	mutex sync.RWMutex // guards the next two fields, and the open snapshots' overwritten maps
+	mutex sync.RWMutex // guards the next three fields, and the open snapshots' overwritten maps
 	version
+	deposits  depositQueue
 	snapshots []*Snapshot
 
 	// spareUpdate keeps the scratch memory of the last Execute, which a sync.Pool would often drop.
@@ -91,5 +92,5 @@ func (s *State) Release() {
 	}
 	s.tree.branches.release()
 	s.tree.leaves.release()
-	s.version, s.snapshots = version{tree: new(tree)}, nil
+	s.version, s.deposits, s.snapshots = version{tree: new(tree)}, depositQueue{}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
+	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
@@ -40,7 +41,7 @@ type bucket struct {
 	offsets []int             // partition p covers keys[offsets[p]:offsets[p+1]]
 	outputs []partitionOutput // per partition
 
-	senders, recipients []int32 // per transfer, an index in keys
+	plan *protocol.ExecutionPlan // of keys; nil after applyTransfers
 }
 
 type partition struct {

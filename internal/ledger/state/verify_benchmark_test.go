@@ -37,7 +37,7 @@ func buildSignedBuckets(bucketSize int, senderSkew float64) (*protocol.BlockCont
 	}
 	s, parent := must(Build(0, leaves)), &protocol.Certificate{}
 	parent.Header.StateRoot = s.root
-	execution := must(s.Execute(Block{1, transfers, protocol.ComputeTransferIDs(chain.ID, transfers), CutBuckets(len(transfers), 100)}))
+	execution := must(s.Execute(Block{1, transfers, protocol.ComputeTransferIDs(chain.ID, transfers), CutBuckets(len(transfers), 100), testEpoch}))
 	header := chain.NewHeader(&parent.Header, parent, 1, 1, execution.Descriptors)
 	var buckets []*protocol.BucketData
 	for _, data := range protocol.NewBucketData(execution.Descriptors, execution.Payloads)[:hostBucketCount] {

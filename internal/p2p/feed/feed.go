@@ -24,7 +24,7 @@ const (
 	// maxQueuedFrames is the lag at which a subscriber is dropped. All subscribers share the frames.
 	maxQueuedFrames = 64
 	// MaxMessageSize exceeds the largest message that a gateway receives.
-	MaxMessageSize = 80 << 20
+	MaxMessageSize = 384 << 20
 )
 
 // Hub holds a node's subscribers. The zero value is ready, and safe for concurrent use.

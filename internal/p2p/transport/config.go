@@ -39,7 +39,7 @@ const priorityCount = wire.Bulk + 1
 
 const (
 	// MaxFrameSize is the size limit of a producer's frames. That of other peers is wire.MaxHostMessageSize.
-	MaxFrameSize = 128 << 20
+	MaxFrameSize = 384 << 20
 	// maxQueueSize is the size, per peer and priority, at which a send queue refuses further frames.
 	maxQueueSize = 32 << 20
 	// queueEntrySize is the size charged for each queued frame in addition to its bytes.

@@ -13,7 +13,7 @@ const (
 )
 
 // proposalMessageSize fits the largest list proposal.
-const proposalMessageSize = smallMessageSize + protocol.MaxListTransactionsLimit*protocol.MaxTransferSize
+const proposalMessageSize = smallMessageSize + protocol.MaxListTransactionsLimit*protocol.MaxVersion3TransferSize
 
 // listSetMessageSize fits the largest list set.
 const listSetMessageSize = smallMessageSize + protocol.MaxListSetSize*len(protocol.Hash{})

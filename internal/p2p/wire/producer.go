@@ -3,8 +3,8 @@ package wire
 import "github.com/sitarapay/bucketchain/protocol"
 
 const (
-	// blockMessageSize fits the largest block with its descriptors, lists and named certificate.
-	blockMessageSize = 64 << 20
+	// blockMessageSize fits the largest block with its results, descriptors, lists and named certificate.
+	blockMessageSize = protocol.MaxBlockTransactionCount*(protocol.MaxVersion3TransferSize+9) + 8<<20
 	// snapshotMessageSize fits the largest snapshot manifest or chunk.
 	snapshotMessageSize = 10 << 20
 )
@@ -22,7 +22,7 @@ func init() {
 	register[ProposalPayloadRequest](38, Urgent, smallMessageSize)
 	register[ProposalPayload](39, Bulk, bucketMessageSize)
 	register[BlocksRequest](40, Urgent, smallMessageSize)
-	register[Blocks](41, Bulk, blockMessageSize+8<<20)
+	register[Blocks](41, Bulk, blockMessageSize+16<<20)
 	register[SnapshotRequest](42, Urgent, smallMessageSize)
 	register[SnapshotManifest](43, Bulk, snapshotMessageSize)
 	register[SnapshotChunkRequest](44, Urgent, smallMessageSize)

@@ -14,7 +14,7 @@ const (
 	forwardDelayDivisor = 50
 	maxForwardDelay     = 5 * time.Millisecond
 	// forwardBatchSize keeps a batch of the largest transfers within the size limit of wire.Transfers.
-	forwardBatchSize = 2000
+	forwardBatchSize = 1500
 	// maxResentTransfers leaves half of the receiver's queue to new transfers.
 	maxResentTransfers = maxQueuedTransfers / 2
 	// maxForwardingLag is how far behind a producer may be and still receive transfers.

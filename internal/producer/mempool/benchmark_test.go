@@ -60,7 +60,7 @@ func BenchmarkBlock(b *testing.B) {
 				}
 				var selected []*Entry
 				measureStep("select", func() { selected = pool.Select(view, number, size.limit, nil) })
-				block := state.Block{Number: number, IDs: make([]protocol.Hash, size.limit), EndIndexes: state.CutBuckets(size.limit, 1)}
+				block := state.Block{Number: number, IDs: make([]protocol.Hash, size.limit), EndIndexes: state.CutBuckets(size.limit, 1), Epoch: protocol.NewChain(protocol.Spec{}, nil, nil).GetGenesisEpoch()}
 				for _, entry := range selected {
 					block.Transfers = append(block.Transfers, entry.Transfer)
 				}

@@ -3,7 +3,6 @@ package mempool
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -25,10 +24,15 @@ func NewEntry(chainID protocol.Hash, transfer protocol.Transfer) *Entry {
 	return &Entry{Transfer: transfer, ID: id, ShortID: ComputeShortID(id, &transfer), Sender: transfer.Sender.Address()}
 }
 
-// ComputeShortID returns the name of transfer, whose ID is id, in compact proposals. It covers the signature,
-// because a payload commits to the signature and one ID can have several valid ones.
+// ComputeShortID returns the name of transfer, whose ID is id, in compact proposals. It covers the signatures,
+// because a payload commits to them and one ID can have several valid ones.
 func ComputeShortID(id protocol.Hash, transfer *protocol.Transfer) uint64 {
-	digest := sha256.Sum256(slices.Concat(id[:], transfer.Signature[:]))
+	preimage := append(append(make([]byte, 0, len(id)+2*len(transfer.Signature)), id[:]...), transfer.Signature[:]...)
+	if transfer.Kind() == protocol.KindSponsored {
+		signature := transfer.GetSponsorSignature()
+		preimage = append(preimage, signature[:]...)
+	}
+	digest := sha256.Sum256(preimage)
 	return binary.BigEndian.Uint64(digest[:])
 }
 

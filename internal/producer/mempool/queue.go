@@ -18,6 +18,8 @@ type run struct {
 	// fee is the lowest fee in the sequence. It ranks the last transfer, which cannot execute before the others.
 	fee    uint64
 	length int
+	// isUncertain is set from the first sponsored transfer or deposit on, which can fail whatever the balance is.
+	isUncertain bool
 }
 
 func newRun(account trie.Slot) run { return run{Slot: account, fee: math.MaxUint64} }
@@ -29,13 +31,14 @@ func (r *run) canAppend(transfer *protocol.Transfer) bool {
 }
 
 func (r *run) canCover(transfer *protocol.Transfer) bool {
-	return r.canAppend(transfer) && transfer.Amount+transfer.Fee <= r.Balance
+	return r.canAppend(transfer) && !r.isUncertain && transfer.Kind() == protocol.KindOrdinary && transfer.Amount+transfer.Fee <= r.Balance
 }
 
-// appendTransfer reports whether the balance covers both the amount and the fee.
+// appendTransfer reports whether the balance covers the amount and the fee, and the run is not uncertain.
 func (r *run) appendTransfer(transfer *protocol.Transfer) (isCovered bool) {
 	cost := transfer.Amount + transfer.Fee
-	isCovered = cost <= r.Balance
+	r.isUncertain = r.isUncertain || transfer.Kind() != protocol.KindOrdinary
+	isCovered = cost <= r.Balance && !r.isUncertain
 	r.Nonce, r.Balance, r.fee, r.length = r.Nonce+1, r.Balance-min(cost, r.Balance), min(r.fee, transfer.Fee), r.length+1
 	return isCovered
 }

@@ -51,7 +51,8 @@ func (p *Pool) Select(parent Accounts, number uint64, limit int, listed []protoc
 		limitSelection(queues, count, limit)
 	}
 	entries, uncovered := orderSelection(senders, queues, min(count, limit))
-	if count < limit {
+	// A listed transfer's fee can empty its sponsor, whose own transfers would then fund nobody.
+	if count < limit && !slices.ContainsFunc(listed, func(transfer protocol.Transfer) bool { return transfer.Kind() == protocol.KindSponsored }) {
 		entries = appendDependents(entries, dependents, number, limit-count)
 	}
 	// A transfer that no credit is certain to cover comes last, where it has every credit that the order of arrival would give it.

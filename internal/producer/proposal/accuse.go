@@ -59,7 +59,7 @@ func (s *Candidates) findInvalidBucket(v *validation, cause error) (bucket int, 
 	if v.body == nil {
 		return bucket, payloads
 	}
-	execution, err := s.getView().Execute(ledger.NewStateBlock(v.body, v.ids))
+	execution, err := s.getView().Execute(ledger.NewStateBlock(s.Epoch.Epoch, v.body, v.ids))
 	if err != nil {
 		return bucket, payloads
 	}

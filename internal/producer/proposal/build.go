@@ -48,7 +48,7 @@ func (s *Candidates) Build(timestampMS uint64, named *protocol.Certificate, list
 
 // buildBlock runs outside the loop. It selects fewer transfers after each failure, and finally only the listed ones.
 func (s *Candidates) buildBlock(input *draft) (block *ledger.Block, shortIDs []byte, err error) {
-	listed := s.Chain.MergeLists(input.lists)
+	listed := s.Chain.BuildListed(s.Parent, input.lists)
 	listedEntries := mempool.NewEntries(s.Chain.ID, listed)
 	capacity := int(s.Epoch.BucketCount)*s.Epoch.BucketCapacity() - len(listed)
 	for _, limit := range []int{typicalCapacityFactor * capacity, capacity, 0} {
@@ -56,7 +56,7 @@ func (s *Candidates) buildBlock(input *draft) (block *ledger.Block, shortIDs []b
 		transfers, ids := splitEntries(entries)
 		var execution *state.Execution
 		execution, err = s.Policy.ExecuteBlock(BlockInput{
-			Block: state.Block{Number: s.Parent.Number + 1, Transfers: transfers, IDs: ids, EndIndexes: s.Policy.CutBuckets(s.Epoch.Epoch, transfers)},
+			Block: state.Block{Number: s.Parent.Number + 1, Transfers: transfers, IDs: ids, EndIndexes: s.Policy.CutBuckets(s.Epoch.Epoch, transfers), Epoch: s.Epoch.Epoch},
 			Chain: s.Chain, State: s.getView(), Height: s.Height, Parent: s.Parent, IsOwn: true, Listed: listed,
 		})
 		if err == nil {

@@ -48,7 +48,7 @@ func (s *Candidates) requestBody(c *candidate, holder wire.Peer) {
 func (s *Candidates) waitForPeer(c *candidate) {
 	delay := min(fetchInterval<<min(c.fetchCount, 8), maxFetchInterval)
 	if c.header != nil {
-		delay += time.Duration(min(c.header.TransactionCount, protocol.MaxBlockTransactionsLimit)) * TimePerTransfer
+		delay += time.Duration(min(c.header.TransactionCount, max(s.Epoch.MaxBlockTransactions, protocol.MaxBlockTransactionsLimit))) * TimePerTransfer
 	}
 	c.phase, c.nextFetch = phaseFetching, s.Uptime+delay
 }

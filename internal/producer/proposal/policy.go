@@ -79,7 +79,7 @@ func (HonestPolicy) CutBuckets(epoch *protocol.Epoch, transfers []protocol.Trans
 
 // ExecuteBlock implements Policy.
 func (HonestPolicy) ExecuteBlock(input BlockInput) (*state.Execution, error) {
-	epoch, listedCount := input.Chain.GetEpoch(input.Number), len(input.Listed)
+	epoch, listedCount := input.Epoch, len(input.Listed)
 	if count := len(input.Transfers); count < listedCount || count > listedCount+int(epoch.MaxBlockTransactions) {
 		return nil, &ledger.TransferError{Index: 0, Err: fmt.Errorf("starts a block of %d transactions, expected %d listed and at most %d more",
 			count, listedCount, epoch.MaxBlockTransactions)}
@@ -89,12 +89,16 @@ func (HonestPolicy) ExecuteBlock(input BlockInput) (*state.Execution, error) {
 			return nil, &ledger.TransferError{Index: index, Err: errNotListed}
 		}
 	}
-	unverified := make([]protocol.Transfer, len(input.Unverified))
-	for position, index := range input.Unverified {
+	// Payouts fail the stateless checks, and are valid only as listed transfers.
+	indexes := slices.DeleteFunc(slices.Clone(input.Unverified), func(index int) bool {
+		return index < listedCount && input.Transfers[index].Kind() == protocol.KindPayout
+	})
+	unverified := make([]protocol.Transfer, len(indexes))
+	for position, index := range indexes {
 		unverified[position] = input.Transfers[index]
 	}
 	if invalid, isInvalid := errors.AsType[*ledger.TransferError](ledger.VerifyTransfers(epoch, unverified)); isInvalid {
-		return nil, &ledger.TransferError{Index: input.Unverified[invalid.Index], Err: invalid.Err}
+		return nil, &ledger.TransferError{Index: indexes[invalid.Index], Err: invalid.Err}
 	}
 	execution, err := input.State.Execute(input.Block)
 	if err != nil {

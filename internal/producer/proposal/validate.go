@@ -82,7 +82,7 @@ func (s *Candidates) checkOutline(v *validation) (err error) {
 		return fmt.Errorf("%w: bucket %d does not join its neighbors", protocol.ErrInvalid, bucket)
 	}
 	count := int(header.TransactionCount)
-	if count > protocol.MaxBlockTransactionsLimit+protocol.MaxListedCount {
+	if count > protocol.MaxBlockTransactionCount {
 		return fmt.Errorf("%w: %d transactions", protocol.ErrInvalid, count)
 	}
 	if len(message.ShortIDs) != shortIDSize*count && (len(message.ShortIDs) > 0 || len(message.Transfers) != count) {
@@ -194,7 +194,7 @@ func (s *Candidates) executeAndStore(c *candidate, v *validation) {
 	s.storeBody(v.body, finish)
 	s.Loop.Go(func() func() {
 		if v.context == nil {
-			block, err = ledger.ExecuteSealed(s.getView(), v.body, v.ids)
+			block, err = ledger.ExecuteSealed(s.Epoch.Epoch, s.getView(), v.body, v.ids)
 		} else {
 			block, err = s.executeProposal(v, isNamedVerified)
 		}
@@ -217,7 +217,7 @@ func (s *Candidates) executeProposal(v *validation, isNamedVerified bool) (*ledg
 		}
 	}
 	execution, err := s.Policy.ExecuteBlock(BlockInput{
-		Block: ledger.NewStateBlock(body, v.ids), Chain: s.Chain, State: s.getView(), Height: s.Height, Parent: s.Parent,
+		Block: ledger.NewStateBlock(s.Epoch.Epoch, body, v.ids), Chain: s.Chain, State: s.getView(), Height: s.Height, Parent: s.Parent,
 		Listed: v.context.Listed, Unverified: v.unverified,
 	})
 	if err != nil {

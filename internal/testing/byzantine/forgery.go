@@ -204,7 +204,7 @@ func (f *forgedBlock) restartFromParent() {
 	descriptor := &f.Descriptors[bucket]
 	start := descriptor.EndIndex - descriptor.TransactionCount
 	alone, err := f.input.State.Execute(state.Block{
-		Number: f.input.Number, Transfers: f.input.Transfers[start:], IDs: f.input.IDs[start:], EndIndexes: []uint32{descriptor.TransactionCount},
+		Number: f.input.Number, Transfers: f.input.Transfers[start:], IDs: f.input.IDs[start:], EndIndexes: []uint32{descriptor.TransactionCount}, Epoch: f.input.Epoch,
 	})
 	if err != nil {
 		return // the state has advanced, so the block is obsolete

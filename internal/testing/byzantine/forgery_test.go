@@ -25,6 +25,7 @@ func buildBlock(t *testing.T, network *testchain.Network, leader proposal.Policy
 		return entries
 	}
 	input := proposal.BlockInput{Chain: chain, State: accounts.NewView(nil), Height: parent.Header.Height + 1, Parent: &parent.Header, IsOwn: true, Listed: chain.MergeLists(parent.Lists)}
+	input.Epoch = chain.GetChildEpoch(&parent.Header)
 	for _, entry := range leader.SelectTransfers(input.Height, input.Parent, newEntries(input.Listed), newEntries(pending)) {
 		input.Transfers, input.IDs = append(input.Transfers, entry.Transfer), append(input.IDs, entry.ID)
 	}

@@ -214,7 +214,7 @@ func (a *adversary) seal(target *position, named *protocol.Certificate, skipCoun
 	for _, entry := range slices.Concat(forgery.EditSelection(a.chain, a.newEntries(listed), a.newEntries(a.selectPending(target, listed)))) {
 		input.Transfers, input.IDs = append(input.Transfers, entry.Transfer), append(input.IDs, entry.ID)
 	}
-	input.Number, input.EndIndexes = number, state.CutBuckets(len(input.Transfers), int(a.chain.GetGenesisEpoch().BucketCount))
+	input.Epoch, input.Number, input.EndIndexes = a.chain.GetEpoch(number), number, state.CutBuckets(len(input.Transfers), int(a.chain.GetGenesisEpoch().BucketCount))
 	execution, err := forgery.ExecuteBlock(input)
 	assertSuccess(err)
 	timestampMS := max(uint64(a.scheduler.Now().UnixMilli()), parent.TimestampMS) + uint64(target.sealCount)

@@ -66,7 +66,7 @@ func (n *Network) BuildEditedBlock(parent *Block, edits Edits, transfers ...prot
 	var payloads [][]byte
 	for bucket := range bucketCount {
 		start, end := bucket*len(transfers)/bucketCount, (bucket+1)*len(transfers)/bucketCount
-		payload := executeBucket(block.Accounts, parent.Header.Number+1, transfers[start:end])
+		payload := executeBucket(chain.GetChildEpoch(&parent.Header), block.Accounts, parent.Header.Number+1, transfers[start:end])
 		if edits.Payload != nil {
 			edits.Payload(bucket, payload)
 		}
@@ -78,10 +78,10 @@ func (n *Network) BuildEditedBlock(parent *Block, edits Edits, transfers ...prot
 			encoded = edits.PayloadBytes(bucket, encoded)
 		}
 		payloads = append(payloads, encoded)
-		block.Transfers, block.Results = append(block.Transfers, payload.Transfers...), append(block.Results, payload.Results...)
+		block.AppendTransactions(payload)
 		block.Descriptors = append(block.Descriptors, protocol.Descriptor{
 			StateRoot: block.Accounts.ComputeRoot(), EndIndex: uint32(end), TransactionCount: uint32(end - start),
-			ResultRoot:  protocol.NewResultTree(protocol.ComputeTransferIDs(chain.ID, payload.Transfers), payload.Results).Root(),
+			ResultRoot:  protocol.NewResultTreeWithFees(protocol.ComputeTransferIDs(chain.ID, payload.Transfers), payload.Results, payload.PaidFees).Root(),
 			PayloadSize: uint32(len(encoded)), PayloadHash: protocol.HashPayload(encoded),
 		})
 	}
@@ -118,16 +118,15 @@ func (n *Network) SetLists(block *Block, lists ...protocol.ListProposal) {
 	block.Certificate = n.Certify(block.Sealed, set, n.ListCheckers())
 }
 
-func executeBucket(accounts Accounts, number uint64, transfers []protocol.Transfer) *protocol.Payload {
-	touched := protocol.GetTouchedKeys(transfers)
+func executeBucket(epoch *protocol.Epoch, accounts Accounts, number uint64, transfers []protocol.Transfer) *protocol.Payload {
+	touched := epoch.NewExecutionPlan(transfers)
 	payload := &protocol.Payload{Transfers: slices.Clone(transfers), Multiproof: trie.BuildMultiproof(accounts.ListLeaves(), touched.Keys)}
 	slots := make([]trie.Slot, len(touched.Keys))
 	for index, key := range touched.Keys {
 		slots[index].Account, slots[index].Exists = accounts[key]
 	}
-	for index := range transfers {
-		sender, recipient := &slots[touched.SenderIndexes[index]], &slots[touched.RecipientIndexes[index]]
-		payload.Results = append(payload.Results, protocol.ApplyTransfer(&transfers[index], number, sender, recipient))
+	if len(transfers) > 0 {
+		payload.Results, payload.PaidFees = touched.Execute(slots, number)
 	}
 	for index, key := range touched.Keys {
 		if slots[index].Exists {
@@ -157,9 +156,9 @@ func (b *Block) ProveTransfers() (proofs []protocol.TransactionProof) {
 func (b *Block) newBucketProver(bucket int) func(index int) protocol.TransactionProof {
 	end := int(b.Descriptors[bucket].EndIndex)
 	start := end - int(b.Descriptors[bucket].TransactionCount)
-	tree := protocol.NewResultTree(protocol.ComputeTransferIDs(b.Header.ChainID, b.Transfers[start:end]), b.Results[start:end])
+	tree := protocol.NewResultTreeWithFees(protocol.ComputeTransferIDs(b.Header.ChainID, b.Transfers[start:end]), b.Results[start:end], protocol.SlicePaidFees(b.PaidFees, start, end))
 	return func(index int) protocol.TransactionProof {
-		return protocol.NewTransactionProof(uint32(bucket), b.Buckets[bucket].Current, tree, index-start, b.Transfers[index], b.Results[index])
+		return protocol.NewTransactionProof(uint32(bucket), b.Buckets[bucket].Current, tree, index-start, b.Transfers[index], b.Results[index]).WithPaidFee(b.PaidFees, index)
 	}
 }
 

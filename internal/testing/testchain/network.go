@@ -22,6 +22,8 @@ type Options struct {
 	Name                                   string
 	ProducerCount, HostCount, AccountCount int
 	protocol.Parameters
+	// EpochDuration selects version 3 unless it is 0. The other settings are those of NewEpochSettings.
+	EpochDuration time.Duration
 }
 
 // NewOptions returns 4 producers, 6 hosts, 60 checkers, 4 buckets and 20 accounts.
@@ -117,6 +119,9 @@ func newNetwork(options Options, accounts Accounts, predecessor *protocol.Certif
 		spec.Predecessor = protocol.Predecessor{ChainID: header.ChainID, Number: header.Number, HeaderHash: header.Hash()}
 		genesis.PredecessorCertificate = protocol.Encode(predecessor)
 	}
+	if options.EpochDuration > 0 {
+		spec.Epochs, spec.PipelineDepth = NewEpochSettings(spec, options.EpochDuration), max(spec.PipelineDepth, 1)
+	}
 	network.Chain = requireValue(genesis.Open())
 	certificate := network.Chain.GenesisCertificate()
 	network.GenesisBlock = &Block{Block: protocol.Block{Header: certificate.Header}, Certificate: certificate, Accounts: accounts}
@@ -135,7 +140,9 @@ func (n *Network) ProvePossession() {
 // WithBlockInterval returns a copy of chain with the same ID and another block interval.
 func WithBlockInterval(chain *protocol.Chain, interval time.Duration) *protocol.Chain {
 	edited := chain.WrapSchemes(func(scheme protocol.Scheme) protocol.Scheme { return scheme })
-	edited.GetGenesisEpoch().BlockIntervalMS = uint32(interval.Milliseconds())
+	for _, epoch := range edited.ListEpochs() {
+		epoch.BlockIntervalMS = uint32(interval.Milliseconds())
+	}
 	return edited
 }
 

@@ -15,11 +15,15 @@ func (n *Network) ListCheckers() []uint32 {
 
 // Seal returns header with its seal.
 func (n *Network) Seal(header protocol.Header) *protocol.SealedHeader {
+	return &protocol.SealedHeader{Header: header, Seal: n.signWithShares(n.Chain.BuildSealMessage(header.Hash()))}
+}
+
+func (n *Network) signWithShares(message []byte) protocol.Signature {
 	shares := make([]protocol.SealShare, n.Chain.GetGenesisEpoch().ProducerQuorum())
 	for producer := range shares {
-		shares[producer] = protocol.SealShare{Producer: producer, Signature: n.SealKeys[producer].Sign(n.Chain.BuildSealMessage(header.Hash()))}
+		shares[producer] = protocol.SealShare{Producer: producer, Signature: n.SealKeys[producer].Sign(message)}
 	}
-	return &protocol.SealedHeader{Header: header, Seal: requireValue(n.Chain.GetGenesisEpoch().Scheme.CombineSealShares(shares))}
+	return requireValue(n.Chain.GetGenesisEpoch().Scheme.CombineSealShares(shares))
 }
 
 // Propose returns the producer's round 0 signature of header.

@@ -73,7 +73,7 @@ func Run(ctx context.Context, options Options) (_ *Result, err error) {
 	replay := accounts.NewReplay()
 	err = visitBlocks(ctx, certificate.Header.Number+1, options.Number, options.ReadBlock, func(final *wire.FinalBlock) error {
 		certificate = &final.Certificate
-		return replay.AddBlock(certificate.Header.Number, certificate.Header.StateRoot, final.Block.Transfers)
+		return replay.AddBlock(options.Chain.GetEpoch(certificate.Header.Number), certificate.Header.Number, certificate.Header.StateRoot, final.Block.Transfers)
 	})
 	if err := cmp.Or(err, replay.Flush()); err != nil {
 		return nil, fmt.Errorf("computing the state after number %d: %w", options.Number, err)
