@@ -127,16 +127,24 @@ func TestBusyHostListsASealedTransferOnlyIfItsClientStays(t *testing.T) {
 	})
 }
 
-func TestAuthorsProposeTheMoreOftenTheMoreIsNew(t *testing.T) {
+func TestAuthorsProposeTheMoreOftenTheMoreIsNewAndTheSoonerListsAreCertified(t *testing.T) {
 	const duration, step = 2 * time.Second, 50 * time.Millisecond
 	for _, test := range []struct {
 		name string
 		// firstCount transfers arrive at the start, and laterCount in each later step. No list completes.
 		firstCount, laterCount, expectedCount int
-	}{{"repeats", 1, 0, 8}, {"new transfers", 1, 1, 16}, {"full lists", 80, 80, 32}} {
+		// isCongested also drops the acknowledgements, so that no proposal is certified.
+		isCongested bool
+	}{
+		{"repeats", 1, 0, 8, false}, {"new transfers", 1, 1, 16, false}, {"full lists", 80, 80, 32, false},
+		{"congested repeats", 1, 0, 4, true}, {"congested new transfers", 1, 1, 6, true}, {"congested full lists", 80, 80, 8, true},
+	} {
 		t.Run(test.name, func(t *testing.T) {
 			n := newFullNetwork(t, &censorPolicy{}, func(options *testchain.Options) { options.PipelineDepth, options.ListAuthorCount = 2, 16 })
-			n.isDropped = func(entry envelope) bool { _, isSignature := entry.message.(*wire.ListSignature); return isSignature }
+			n.isDropped = func(entry envelope) bool {
+				signature, isSignature := entry.message.(*wire.ListSignature)
+				return isSignature && (signature.IsConfirmation || test.isCongested)
+			}
 			nonce, count := uint64(0), test.firstCount
 			for range duration / step {
 				for range count {

@@ -165,9 +165,9 @@ func (a *author) scheduleProposal(draft *draft) {
 	}
 }
 
-// handleProposal takes each new verified proposal of any author.
-func (a *author) handleProposal(proposal *protocol.ListProposal) {
-	a.pacer.recordProposal(proposal)
+// handleProposal takes each new verified proposal of any author, and again once it is certified.
+func (a *author) handleProposal(proposal *protocol.ListProposal, isCertified bool) {
+	a.pacer.recordProposal(proposal, isCertified)
 	for _, draft := range a.drafts {
 		a.scheduleProposal(draft)
 	}

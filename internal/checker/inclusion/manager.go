@@ -59,7 +59,7 @@ type Manager struct {
 // New returns a manager that knows the lists in the signing record.
 func New(options Options) *Manager {
 	s := newShared(options)
-	a := &author{shared: s, verifier: aggregator.NewVerifier(s.Loop, s.Chain, 2), pacer: &pacer{shared: s, proposedSlots: map[protocol.Hash]uint64{}}}
+	a := &author{shared: s, verifier: aggregator.NewVerifier(s.Loop, s.Chain, 2), pacer: newPacer(s)}
 	m := &Manager{shared: s, member: newMember(s, a.handleProposal), author: a}
 	m.Service = newService(s, m.member.hasProposal)
 	m.Store = liststore.New(liststore.Options{

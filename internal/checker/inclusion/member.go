@@ -24,8 +24,8 @@ type member struct {
 	proposals map[proposalKey]*proposalState
 	lists     map[protocol.Hash]*listState
 	deferred  deferredQueue
-	// onOpenProposal receives each new proposal of a slot that is not past its cutoff.
-	onOpenProposal func(*protocol.ListProposal)
+	// onOpenProposal receives each new proposal of a slot that is not past its cutoff, and each new certified list's.
+	onOpenProposal func(proposal *protocol.ListProposal, isCertified bool)
 }
 
 // proposalState holds the verified proposals of one author and slot.
@@ -48,7 +48,7 @@ type signatureState struct {
 	message   *wire.ListSignature
 }
 
-func newMember(s *shared, onOpenProposal func(*protocol.ListProposal)) *member {
+func newMember(s *shared, onOpenProposal func(*protocol.ListProposal, bool)) *member {
 	return &member{
 		onOpenProposal: onOpenProposal,
 		shared:         s, proposals: map[proposalKey]*proposalState{}, lists: map[protocol.Hash]*listState{},
@@ -90,6 +90,7 @@ func (m *member) verifyProposal(sender wire.Peer, message *wire.ListProposal) {
 	case state == nil || len(state.hashes) == 1:
 		m.Verify(sender, verification.ComputeKey(proposal), func() error { return m.Chain.VerifyListProposal(proposal) }, func() {
 			if state := m.addProposal(proposal, hash); state != nil {
+				m.onOpenProposal(proposal, m.lists[state.hashes[0]] != nil)
 				// One more copy lets honest hosts discover an author that sends them different proposals.
 				m.Network.Send(message, m.NeighborHosts[m.Random.IntN(len(m.NeighborHosts))])
 				if state.hashes[0] == hash {
@@ -116,7 +117,6 @@ func (m *member) addProposal(proposal *protocol.ListProposal, hash protocol.Hash
 		return nil
 	}
 	state.hashes, m.proposals[key] = append(state.hashes, hash), state
-	m.onOpenProposal(proposal)
 	return state
 }
 
@@ -149,6 +149,7 @@ func (m *member) acceptList(sender wire.Peer, list *liststore.List) {
 	state := &listState{confirmations: map[uint64]*signatureState{}}
 	m.lists[list.Hash] = state
 	m.addProposal(&list.Proposal, list.Hash)
+	m.onOpenProposal(&list.Proposal, true)
 	m.postponeDemand() // The acknowledging pool quorum has enabled the hold.
 	epoch := m.Directory.GetListEpoch(list.Proposal.Slot)
 	if !m.Directory.IsProducer(sender) && m.Random.IntN(int(epoch.CheckerCount)) < producerCopyCount*epoch.GetStake(m.Self) {

@@ -16,6 +16,11 @@ const (
 	fullSpacing   = time.Second / protocol.MaxListAuthorCount
 	newSpacing    = 2 * fullSpacing
 	repeatSpacing = 4 * fullSpacing
+	// congestedSpacing applies while the uncertified proposals, at the usual spacing, amount to maxAcknowledgementTime.
+	// At a fixed rate, lists that the pool cannot process in time would slow each other until all miss their window
+	// (journal/list-congestion.md).
+	congestedSpacing       = 8 * fullSpacing
+	maxAcknowledgementTime = repeatSpacing
 	// firstTurnDelay lets other hosts learn that the slot is final.
 	firstTurnDelay = fullSpacing / 4
 )
@@ -25,9 +30,20 @@ type pacer struct {
 	*shared
 	// proposedSlots maps a transaction ID to the highest slot of a proposal that holds it. Any other ID is new.
 	proposedSlots map[protocol.Hash]uint64
+	// uncertified holds the known proposals that have no certified list and are not past their cutoff.
+	uncertified map[proposalKey]bool
 }
 
-func (p *pacer) recordProposal(proposal *protocol.ListProposal) {
+func newPacer(s *shared) *pacer {
+	return &pacer{shared: s, proposedSlots: map[protocol.Hash]uint64{}, uncertified: map[proposalKey]bool{}}
+}
+
+func (p *pacer) recordProposal(proposal *protocol.ListProposal, isCertified bool) {
+	if key := (proposalKey{proposal.Slot, proposal.Author}); isCertified {
+		delete(p.uncertified, key)
+	} else {
+		p.uncertified[key] = true
+	}
 	for _, id := range protocol.ComputeTransferIDs(p.Chain.ID, proposal.Transfers) {
 		p.proposedSlots[id] = max(p.proposedSlots[id], proposal.Slot)
 	}
@@ -35,9 +51,21 @@ func (p *pacer) recordProposal(proposal *protocol.ListProposal) {
 
 func (p *pacer) forgetExpiredProposals() {
 	maps.DeleteFunc(p.proposedSlots, func(_ protocol.Hash, slot uint64) bool { return p.isPastCutoff(slot) })
+	maps.DeleteFunc(p.uncertified, func(key proposalKey, _ bool) bool { return p.isPastCutoff(key.slot) })
 }
 
 func (p *pacer) getSpacing(candidates []*candidate) time.Duration {
+	if p.GetCurrentEpoch().GetVersion() == 1 { // Version 1 leaves no time for a late turn.
+		return fullSpacing
+	}
+	spacing := p.getUsualSpacing(candidates)
+	if time.Duration(len(p.uncertified))*spacing >= maxAcknowledgementTime {
+		return congestedSpacing
+	}
+	return spacing
+}
+
+func (p *pacer) getUsualSpacing(candidates []*candidate) time.Duration {
 	newCount := 0
 	for _, entry := range candidates {
 		if _, isProposed := p.proposedSlots[entry.id]; !isProposed {
@@ -45,7 +73,7 @@ func (p *pacer) getSpacing(candidates []*candidate) time.Duration {
 		}
 	}
 	switch {
-	case 2*newCount > p.GetCurrentEpoch().GetListLengthLimit(), p.GetCurrentEpoch().GetVersion() == 1: // Version 1 leaves no time for a late turn.
+	case 2*newCount > p.GetCurrentEpoch().GetListLengthLimit():
 		return fullSpacing
 	case newCount > 0:
 		return newSpacing

@@ -1,0 +1,45 @@
+# Lists that slow each other
+
+## Problem
+
+`pinned-host` failed about one run in three on an idle 32-core machine: 3,272 ms and once 27,051 ms to a list, against 3,000. On 16 shared cores it failed every time,
+with 7,398, 7,109 and 7,170 ms, which made it easy to trace.
+
+**Wrong guess:** that the pinned host is the bottleneck, since it forwards every list message on one thread. It used 28% of a core.
+
+A log of every author's steps showed a congestive collapse. Authors took turns at a fixed rate, 8 a second while a transfer was new and 4 a second after that. A list costs each host
+three pairings and two signatures, about 8 ms, so those cores could finish about 3 lists a second. The lists shared the cores, and all slowed together:
+
+| Proposal | 1st | 3rd | 5th | 7th | 12th | 13th | Later ones |
+|---|---|---|---|---|---|---|---|
+| ms to its certified list | 164 | 681 | 1,047 | 1,705 | 4,112 | 3,016 | Most never |
+
+A proposal that takes over 3 s misses its window. One run logged 16,446 refused acknowledgements, each after the proposal had been verified.
+Wallets ask further hosts after 2 s, which adds forwards. Nothing reduced the rate, so the state lasted until chance let a list through. On 32 cores the capacity is
+close to the offered rate, hence the occasional failure.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A bound on the lists in flight | Not built. Dishonest authors could keep it filled |
+| An author skips its turn after a recent uncertified proposal | Not built. A dishonest author can propose just before each honest turn |
+| No repetition in the first second of a transfer | Not built. One stalled proposal adds that second to every censored transfer |
+| The host's own processing delay as the signal | Not built. It misses a congested uplink |
+| **A spacing of 500 ms while proposals wait for their acknowledgements** | Chosen |
+
+The count of uncertified proposals times the spacing estimates how long acknowledgements take. From 250 ms on, turns are 500 ms apart, and they return to the usual spacing when
+a list is certified. So the rate follows the pool's capacity down to 2 lists a second. Unconfirmed lists are no signal, because a healthy one waits until it is due.
+
+The cost: an author that proposes and stalls can now impose 500 ms between turns in place of 250, until its slot's cutoff. The turns of the honest authors remain.
+
+## Runs
+
+ms from send to list, the slowest of ten wallets, on 16 cores of an AMD EPYC virtual machine that other work shared.
+
+| `bucketchain-chaos run pinned-host` | Before | After |
+|---|---|---|
+| Default size, which is meant for 32 cores | 7,398, 7,109, 7,170 | 3,581, 3,710, and 5,787 with a CPU profiler in every process |
+| `--leaf-hosts 130 --checkers 140 --buckets 4 --producers 4`, alternating | 1,961, 1,479, 1,061 | 1,182, 1,171, 1,286 |
+
+In the traced run at the default size, all 14 proposals were confirmed, and the slowest was certified in 1,282 ms. It still misses the limit on half of its cores.
