@@ -31,6 +31,9 @@ close to the offered rate, hence the occasional failure.
 The count of uncertified proposals times the spacing estimates how long acknowledgements take. From 250 ms on, turns are 500 ms apart, and they return to the usual spacing when
 a list is certified. So the rate follows the pool's capacity down to 2 lists a second. Unconfirmed lists are no signal, because a healthy one waits until it is due.
 
+The first version also slowed full lists, from four uncertified ones on. `list-flood` on 16 cores then had 12.7 lists a period, against a minimum of 14.4. They are exempt, so a flood
+that fills the lists can still congest a pool that is short of cores.
+
 The cost: an author that proposes and stalls can now impose 500 ms between turns in place of 250, until its slot's cutoff. The turns of the honest authors remain.
 
 ## Runs

@@ -137,7 +137,7 @@ func TestAuthorsProposeTheMoreOftenTheMoreIsNewAndTheSoonerListsAreCertified(t *
 		isCongested bool
 	}{
 		{"repeats", 1, 0, 8, false}, {"new transfers", 1, 1, 16, false}, {"full lists", 80, 80, 32, false},
-		{"congested repeats", 1, 0, 4, true}, {"congested new transfers", 1, 1, 6, true}, {"congested full lists", 80, 80, 8, true},
+		{"congested repeats", 1, 0, 4, true}, {"congested new transfers", 1, 1, 6, true}, {"congested full lists", 80, 80, 32, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			n := newFullNetwork(t, &censorPolicy{}, func(options *testchain.Options) { options.PipelineDepth, options.ListAuthorCount = 2, 16 })

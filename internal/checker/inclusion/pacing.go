@@ -59,7 +59,8 @@ func (p *pacer) getSpacing(candidates []*candidate) time.Duration {
 		return fullSpacing
 	}
 	spacing := p.getUsualSpacing(candidates)
-	if time.Duration(len(p.uncertified))*spacing >= maxAcknowledgementTime {
+	// Full lists keep their rate, because the lists of a flood would otherwise not keep up with it.
+	if spacing > fullSpacing && time.Duration(len(p.uncertified))*spacing >= maxAcknowledgementTime {
 		return congestedSpacing
 	}
 	return spacing
