@@ -5,6 +5,7 @@ linters:
     - bodyclose
     - depguard
     - errorlint
+    - forbidigo
     - misspell
     - nolintlint
     - revive
@@ -37,7 +38,17 @@ linters:
               desc: simulated cryptography must not be linked into bucketchain
             - pkg: github.com/sitarapay/bucketchain/experiments
               desc: experiments are outside the product's imports
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^protocol\.Chain\.(Spec|Parameters|Producers|SealKey|RegistryHash|Epochs|CheckerCount|BucketCount|BucketCapacity|PoolQuorum|MinFee|ListAuthorCount|BlockInterval(MS)?|CountBlocks|Max[A-Z]\w*|Get(Version|AuthorCount|OpenSlotCount|HoldSpan|DueDelay|List(Window|SetLimit|LengthLimit|VoteNumber)|LastListVoteNumber))$
+          msg: a Chain's embedded Spec describes the genesis, and an epoch may differ; use GetEpoch, GetChildEpoch or GetCurrentEpoch
   exclusions:
+    rules:
+      - linters: [forbidigo]
+        path-except: ^(client|internal/(checker|consensus|gateway|ledger|monitoring|node|p2p|producer|serving))/
+      - linters: [forbidigo]
+        path: _test\.go$
     presets: [std-error-handling]
     paths: [node_modules]
 formatters:

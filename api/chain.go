@@ -18,16 +18,18 @@ const (
 
 // Status answers GET /v1/status.
 type Status struct {
-	ChainID     protocol.Hash `json:"chain_id"`
-	Name        string        `json:"name"`
-	Role        Role          `json:"role"`
-	FinalNumber uint64        `json:"final_number"`
-	FinalHeight uint64        `json:"final_height"`
-	FinalHash   protocol.Hash `json:"final_hash"`
-	FirstNumber uint64        `json:"first_number,omitempty" doc:"The node stores every block from this number on. A host stores none, and omits it."`
-	Ready       bool          `json:"ready" doc:"The node is caught up and voting."`
-	Stalled     bool          `json:"stalled" doc:"The node has seen no new final block for several block intervals."`
-	Detail      string        `json:"detail,omitempty" doc:"Why the node is not ready."`
+	ChainID      protocol.Hash `json:"chain_id"`
+	Name         string        `json:"name"`
+	Role         Role          `json:"role"`
+	FinalNumber  uint64        `json:"final_number"`
+	FinalHeight  uint64        `json:"final_height"`
+	FinalHash    protocol.Hash `json:"final_hash"`
+	Epoch        uint64        `json:"epoch" doc:"The index of the epoch of final_number. It is 0 before protocol version 3."`
+	CheckerCount uint32        `json:"checker_count" doc:"The size of that epoch's pool."`
+	FirstNumber  uint64        `json:"first_number,omitempty" doc:"The node stores every block from this number on. A host stores none, and omits it."`
+	Ready        bool          `json:"ready" doc:"The node is caught up and voting."`
+	Stalled      bool          `json:"stalled" doc:"The node has seen no new final block for several block intervals."`
+	Detail       string        `json:"detail,omitempty" doc:"Why the node is not ready."`
 	// Alarm is nil without one.
 	Alarm *Alarm `json:"alarm,omitempty" doc:"Present once the node has stopped following the chain because the stake assumption has failed."`
 	// Height and Leader describe the undecided height. Leader is nil on a checker.

@@ -119,6 +119,19 @@ func (c *Client) updateChainRecord(ctx context.Context, isOpening bool) error {
 	return nil
 }
 
+// restoreLostEpochs fetches the epoch of the stored latest certificate if the store has lost it.
+func (c *Client) restoreLostEpochs(ctx context.Context) error {
+	stored, _ := loadRecord[chainRecord](c.config.Store, chainRecordKey, uncheckedVersion) // synchronizeChainRecord reports the error.
+	var latest protocol.Certificate
+	if stored == nil || protocol.Decode(stored.Latest, &latest) != nil {
+		return nil
+	}
+	if err := c.fetchEpochOf(ctx, &latest.Header); err != nil {
+		return newDamageError(chainRecordKey, err)
+	}
+	return nil
+}
+
 // restoreChainRecord passes the stored certificates to the verifier, which keeps any conflict among them.
 func (c *Client) restoreChainRecord(stored *chainRecord) error {
 	for _, encoded := range append(stored.Conflict, stored.Latest) {

@@ -96,17 +96,23 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	if err := c.openGenesis(ctx); err != nil {
 		return nil, err
 	}
+	epochs := newEpochSet(c.chain, config.Store)
+	epochs.loadStored()
+	c.chain = epochs.chain
 	c.config.HaltTimeout = cmp.Or(config.HaltTimeout, 5*time.Second+5*c.chain.GetLatestEpoch().BlockInterval())
 	c.answerTimer, c.receiptTimer = NewHedgeTimers(c.chain, config.HedgeDelay)
 	c.pageTimer = NewHedgeTimer(time.Second, max(config.HedgeDelay, initialHedgeDelay))
-	c.verifier = NewVerifier(c.chain, config.OnCertificate)
+	c.verifier = newVerifier(epochs, config.OnCertificate)
+	if err := c.restoreLostEpochs(ctx); err != nil {
+		return nil, err
+	}
 	if err := c.synchronizeChainRecord(ctx, true); err != nil {
 		return nil, err
 	}
 	return c, nil
 }
 
-// Chain returns the pinned chain.
+// Chain returns the pinned chain, which gains each epoch that the client verifies.
 func (c *Client) Chain() *protocol.Chain { return c.chain }
 
 // GetLatestCertificate returns the highest block that the client has ever verified, without a request.

@@ -52,7 +52,7 @@ func (c *Client) requestCertificate(ctx context.Context, number uint64) (*protoc
 		if err != nil {
 			return nil, err
 		}
-		certificate, err := c.verifier.VerifyCertificate(answer.Certificate)
+		certificate, err := c.verifier.ForEndpoint(ctx, endpoint).VerifyCertificate(answer.Certificate)
 		if err == nil && certificate.Header.Number != number {
 			return nil, fmt.Errorf("%s: %w: the certificate is not that of number %d", endpoint.URL, protocol.ErrInvalid, number)
 		}

@@ -24,13 +24,18 @@ func VerifyFraudProof(chain *protocol.Chain, encoded []byte) (api.FraudProof, er
 // ReadFraudProofs verifies each proof that endpoint serves and passes it to visit. It stops at the first false one.
 // The endpoint decides how many pages there are, so ctx must have a deadline.
 func ReadFraudProofs(ctx context.Context, chain *protocol.Chain, endpoint *Endpoint, visit func(api.FraudProof)) error {
+	epochs := newEpochSet(chain, nil)
 	for cursor := ""; ; {
 		page, err := endpoint.ListFraudProofs(ctx, cursor)
 		if err != nil {
 			return err
 		}
 		for _, served := range page.FraudProofs {
-			proof, err := VerifyFraudProof(chain, served.Proof)
+			var proof api.FraudProof
+			err := epochs.verifyWithEpochs(ctx, endpoint, func() (err error) {
+				proof, err = VerifyFraudProof(epochs.chain, served.Proof)
+				return err
+			})
 			if err != nil {
 				return fmt.Errorf("%s serves a false fraud proof: %w", endpoint.URL, err)
 			}

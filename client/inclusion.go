@@ -170,5 +170,5 @@ func (c *Client) requestList(ctx context.Context, host *Endpoint, transfer *prot
 	if id := transfer.ComputeID(c.chain.ID); !slices.Contains(protocol.ComputeTransferIDs(c.chain.ID, list.Proposal.Transfers), id) {
 		return nil, host.wrapError(fmt.Errorf("%w: the list does not hold transfer %s", protocol.ErrInvalid, id))
 	}
-	return &list, host.wrapError(c.chain.VerifyInclusionList(&list))
+	return &list, host.wrapError(c.verifier.epochs.verifyWithEpochs(ctx, host, func() error { return c.chain.VerifyInclusionList(&list) }))
 }

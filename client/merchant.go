@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -59,8 +60,8 @@ func (e *Expectation) Check(receipt *Receipt) error {
 	return nil
 }
 
-// VerifyReceipt checks an encoded receipt of any result, without a request. It accepts a predecessor's receipt
-// if the pinned chain continues from that block or a later one.
+// VerifyReceipt checks an encoded receipt of any result. It makes a request only for a receipt of an epoch that the store
+// lacks. It accepts a predecessor's receipt if the pinned chain continues from that block or a later one.
 func (c *Client) VerifyReceipt(encoded []byte) (*Receipt, error) {
 	var decoded protocol.Receipt
 	verifier, header := c.verifier, &decoded.Certificate.Header
@@ -70,6 +71,8 @@ func (c *Client) VerifyReceipt(encoded []byte) (*Receipt, error) {
 			return nil, err
 		}
 		verifier = NewVerifier(ancestor, nil)
+	} else if err := c.fetchEpochOf(context.Background(), header); err != nil {
+		return nil, err
 	}
 	receipt, err := verifier.VerifyReceipt(encoded)
 	if err == nil && verifier == c.verifier {
@@ -81,7 +84,7 @@ func (c *Client) VerifyReceipt(encoded []byte) (*Receipt, error) {
 	return receipt, nil
 }
 
-// VerifyPayment checks, without a request, that an encoded receipt proves the expected payment.
+// VerifyPayment checks, like VerifyReceipt, that an encoded receipt proves the expected payment.
 func (c *Client) VerifyPayment(encoded []byte, expected Expectation) (*Receipt, error) {
 	receipt, err := c.VerifyReceipt(encoded)
 	if err == nil {

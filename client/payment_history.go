@@ -48,7 +48,7 @@ func (c *Client) ListPayments(ctx context.Context, address protocol.Address, cur
 		if err != nil {
 			return nil, err
 		}
-		page, err := c.verifyPaymentPage(list, address, limit)
+		page, err := verifyPaymentPage(c.verifier.ForEndpoint(ctx, endpoint), list, address, limit)
 		switch {
 		case err != nil:
 		case page.IsStale:
@@ -74,15 +74,15 @@ func (c *Client) readPaymentPage(ctx context.Context, endpoint *Endpoint, addres
 	if err != nil {
 		return nil, err
 	}
-	page, err := c.verifyPaymentPage(list, address, limit)
+	page, err := verifyPaymentPage(c.verifier.ForEndpoint(ctx, endpoint), list, address, limit)
 	return page, endpoint.wrapError(err)
 }
 
-func (c *Client) verifyPaymentPage(list *api.TransactionList, address protocol.Address, limit int) (*PaymentPage, error) {
+func verifyPaymentPage(verifier *Verifier, list *api.TransactionList, address protocol.Address, limit int) (*PaymentPage, error) {
 	if len(list.Results) > limit {
 		return nil, fmt.Errorf("%w: %d transactions, limit is %d", ErrBadResponse, len(list.Results), limit)
 	}
-	receipts, err := c.verifier.VerifyResults(list)
+	receipts, err := verifier.VerifyResults(list)
 	if err == nil {
 		err = checkPaymentPage(address, receipts)
 	}

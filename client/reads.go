@@ -114,7 +114,7 @@ func (c *Client) readAccount(ctx context.Context, endpoint *Endpoint, address pr
 	if err != nil {
 		return nil, err
 	}
-	account, err := c.verifier.VerifyAccount(address, answer)
+	account, err := c.verifier.ForEndpoint(ctx, endpoint).VerifyAccount(address, answer)
 	if err == nil && account.GetCompleteNumber() < minimumNumber {
 		err = fmt.Errorf("%w: number %d, expected at least %d", ErrOlderBlock, account.GetCompleteNumber(), minimumNumber)
 	}
@@ -159,7 +159,7 @@ func (c *Client) readReceipt(ctx context.Context, endpoint *Endpoint, id protoco
 	if len(answer.Receipt) == 0 {
 		return nil, fmt.Errorf("%s: %w", endpoint.URL, errNotFinal)
 	}
-	receipt, err := c.verifier.VerifyReceipt(answer.Receipt)
+	receipt, err := c.verifier.ForEndpoint(ctx, endpoint).VerifyReceipt(answer.Receipt)
 	if err == nil && receipt.ID != id {
 		err = fmt.Errorf("%w: the receipt is of transaction %s, expected %s", protocol.ErrInvalid, receipt.ID, id)
 	}

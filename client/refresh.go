@@ -85,7 +85,7 @@ func (c *Client) readLatestCertificate(ctx context.Context, endpoint *Endpoint) 
 	if err != nil {
 		return nil, err
 	}
-	return c.verifier.VerifyCertificate(answer.Certificate)
+	return c.verifier.ForEndpoint(ctx, endpoint).VerifyCertificate(answer.Certificate)
 }
 
 // sharedRequest lets concurrent and closely following callers share one request.

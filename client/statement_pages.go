@@ -39,14 +39,14 @@ func (c *Client) openStatement(ctx context.Context, endpoint *Endpoint, start Ch
 	if index := slices.IndexFunc(list.Certificates, func(certificate api.Certificate) bool { return certificate.Number == list.LastNumber }); index >= 0 {
 		answer.Certificate = list.Certificates[index].Certificate
 	}
-	account, err := c.verifier.VerifyAccount(start.Address, &answer)
+	account, err := c.verifier.ForEndpoint(ctx, endpoint).VerifyAccount(start.Address, &answer)
 	if err == nil && (account.Proof.IsAfterBucket || account.GetCompleteNumber() < start.Number) {
 		err = fmt.Errorf("%w: expected the state after a whole block from number %d on", protocol.ErrInvalid, start.Number)
 	}
 	if err != nil {
 		return nil, endpoint.wrapError(fmt.Errorf("account_proof: %w", err))
 	}
-	page, err := c.verifyPaymentPage(list, start.Address, statementPageSize)
+	page, err := verifyPaymentPage(c.verifier.ForEndpoint(ctx, endpoint), list, start.Address, statementPageSize)
 	if err != nil {
 		return nil, endpoint.wrapError(err)
 	}
@@ -78,7 +78,7 @@ func (c *Client) readLaterPages(ctx context.Context, reader *statementReader) er
 		if err != nil {
 			return err
 		}
-		next, err := c.verifyPaymentPage(list, reader.start.Address, statementPageSize)
+		next, err := verifyPaymentPage(c.verifier.ForEndpoint(ctx, reader.endpoint), list, reader.start.Address, statementPageSize)
 		if err == nil {
 			err = checkPaymentPage(reader.start.Address, slices.Concat(reader.Receipts[max(len(reader.Receipts)-1, 0):], next.Receipts))
 		}

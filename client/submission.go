@@ -135,7 +135,7 @@ func (c *Client) submitTransfers(ctx context.Context, producer *Endpoint, transf
 	var receipts []*Receipt
 	list, err := producer.postTransactions(ctx, encoded, query)
 	if err == nil {
-		receipts, err = c.verifier.VerifySubmission(ids, list)
+		receipts, err = c.verifier.ForEndpoint(ctx, producer).VerifySubmission(ids, list)
 		err = producer.wrapError(err)
 	}
 	if err != nil {

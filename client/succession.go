@@ -74,7 +74,18 @@ func (c *Client) findReceiptChain(header *protocol.Header) (*protocol.Chain, err
 }
 
 // loadPredecessor caches a genesis from Config.Predecessors, so that later processes need not supply it.
+// The chain has the epochs that the store has.
 func (c *Client) loadPredecessor(id protocol.Hash) (*protocol.LightGenesis, *protocol.Chain, error) {
+	genesis, chain, err := c.loadPredecessorGenesis(id)
+	if err != nil {
+		return nil, nil, err
+	}
+	epochs := newEpochSet(chain, c.config.Store)
+	epochs.loadStored()
+	return genesis, epochs.chain.GetSnapshot(), nil
+}
+
+func (c *Client) loadPredecessorGenesis(id protocol.Hash) (*protocol.LightGenesis, *protocol.Chain, error) {
 	for _, supplied := range c.config.Predecessors {
 		if chain, err := supplied.Open(id); err == nil {
 			return supplied, chain, c.config.Store.Save(formatGenesisKey(id), protocol.Encode(supplied))

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -32,9 +34,18 @@ func (e *ConflictError) Error() string {
 // Verifier checks the answers of untrusted endpoints. It verifies each certificate encoding once and tracks the
 // latest final block. After a conflict every method fails with the *ConflictError. It is safe for concurrent use.
 type Verifier struct {
+	*verifierState
+	// fetchEpochs, if not nil, is called for a header whose epoch is unknown.
+	fetchEpochs func(*protocol.Header) error
+}
+
+// verifierState is shared by the results of Verifier.ForEndpoint.
+type verifierState struct {
+	// chain is that of epochs.
 	chain         *protocol.Chain
+	epochs        *epochSet
 	onCertificate func(*protocol.Certificate)
-	verifications *lru.Cache[protocol.Hash, func() (*protocol.Certificate, error)]
+	verifications *lru.Cache[verificationKey, func() (*protocol.Certificate, error)]
 
 	mutex    sync.Mutex
 	byNumber *lru.Cache[uint64, *protocol.Certificate]
@@ -44,15 +55,37 @@ type Verifier struct {
 	advanceTime time.Time
 }
 
+type verificationKey struct {
+	encodingHash protocol.Hash
+	epochCount   uint64
+}
+
 // NewVerifier returns a verifier that starts at the genesis. onCertificate, which may be nil, receives the first
 // valid certificate of each header, a conflicting one included, before any result that depends on it is returned.
 // Its calls are serialized, and it must not call the verifier.
 func NewVerifier(chain *protocol.Chain, onCertificate func(*protocol.Certificate)) *Verifier {
-	// lru.New fails only for a size that is not positive.
-	verifications, _ := lru.New[protocol.Hash, func() (*protocol.Certificate, error)](verificationCacheSize)
-	byNumber, _ := lru.New[uint64, *protocol.Certificate](conflictWindowSize)
-	return &Verifier{chain: chain, onCertificate: onCertificate, verifications: verifications, byNumber: byNumber, latest: chain.GenesisCertificate()}
+	return newVerifier(newEpochSet(chain, nil), onCertificate)
 }
+
+func newVerifier(epochs *epochSet, onCertificate func(*protocol.Certificate)) *Verifier {
+	// lru.New fails only for a size that is not positive.
+	verifications, _ := lru.New[verificationKey, func() (*protocol.Certificate, error)](verificationCacheSize)
+	byNumber, _ := lru.New[uint64, *protocol.Certificate](conflictWindowSize)
+	return &Verifier{verifierState: &verifierState{
+		chain: epochs.chain, epochs: epochs, onCertificate: onCertificate, verifications: verifications, byNumber: byNumber, latest: epochs.chain.GenesisCertificate(),
+	}}
+}
+
+// ForEndpoint returns a verifier for one answer of endpoint, which shares all state with v. For a certificate of an epoch
+// that the chain lacks, it fetches that endpoint's epoch proofs within ctx. Any other verifier fails with protocol.ErrUnknownEpoch.
+func (v *Verifier) ForEndpoint(ctx context.Context, endpoint *Endpoint) *Verifier {
+	return &Verifier{verifierState: v.verifierState, fetchEpochs: func(header *protocol.Header) error {
+		return v.epochs.fetchEpochs(ctx, endpoint, func() bool { return !v.epochs.isUnknown(header) })
+	}}
+}
+
+// GetChain returns the verifier's chain, which gains each epoch that it verifies.
+func (v *Verifier) GetChain() *protocol.Chain { return v.chain }
 
 // GetLatestCertificate returns the verified certificate with the highest number.
 func (v *Verifier) GetLatestCertificate() *protocol.Certificate {
@@ -79,7 +112,28 @@ func (v *Verifier) CheckConflict() error {
 
 // VerifyCertificate decodes and verifies a certificate. The result is shared and immutable.
 func (v *Verifier) VerifyCertificate(encoded []byte) (*protocol.Certificate, error) {
-	key := protocol.Hash(sha256.Sum256(encoded))
+	certificate, err := v.verifyOnce(encoded)
+	if errors.Is(err, protocol.ErrUnknownEpoch) {
+		if v.epochs.loadStored(); v.epochs.isUnknown(&certificate.Header) && v.fetchEpochs != nil {
+			if err := v.fetchEpochs(&certificate.Header); err != nil && v.epochs.isUnknown(&certificate.Header) {
+				return nil, fmt.Errorf("fetching the epoch of number %d: %w", certificate.Header.Number, err)
+			}
+		}
+		certificate, err = v.verifyOnce(encoded)
+	}
+	if err == nil {
+		err = v.recordCertificate(certificate)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return certificate, nil
+}
+
+// verifyOnce shares the verification of an encoding among its callers. It returns the certificate also if it is invalid.
+func (v *Verifier) verifyOnce(encoded []byte) (*protocol.Certificate, error) {
+	// A failure holds only until the chain gains an epoch.
+	key := verificationKey{sha256.Sum256(encoded), v.epochs.getNextIndex()}
 	verify, isCached := v.verifications.Get(key)
 	if !isCached {
 		verify = sync.OnceValues(func() (*protocol.Certificate, error) {
@@ -93,14 +147,7 @@ func (v *Verifier) VerifyCertificate(encoded []byte) (*protocol.Certificate, err
 			verify = concurrent
 		}
 	}
-	certificate, err := verify()
-	if err == nil {
-		err = v.recordCertificate(certificate)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return certificate, nil
+	return verify()
 }
 
 // recordCertificate compares a valid certificate with the latest one and with those of the window.

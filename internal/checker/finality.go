@@ -31,6 +31,11 @@ func (h *Host) handleCertificate(certificate *protocol.Certificate, isNewHead bo
 	h.advance()
 }
 
+func (h *Host) handleEpochChange() {
+	h.finality.RetryHeldCertificates()
+	h.advance()
+}
+
 func (h *Host) handleVoid(*protocol.VoidCertificate) {
 	h.closeDecidedBlocks()
 	h.advance()

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/checker/approval"
 	"github.com/sitarapay/bucketchain/internal/checker/blocks"
 	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
 	"github.com/sitarapay/bucketchain/internal/checker/budget"
@@ -19,9 +20,9 @@ import (
 	bucketverification "github.com/sitarapay/bucketchain/internal/checker/verification"
 	"github.com/sitarapay/bucketchain/internal/checker/voting"
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/consensus/liststore"
-	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/monitoring/health"
 	"github.com/sitarapay/bucketchain/internal/monitoring/participation"
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
@@ -44,6 +45,8 @@ type Host struct {
 	replies     *budget.Budget
 
 	finality    *finality.Tracker
+	epochs      *epochs.Follower
+	approver    *approval.Approver
 	health      *health.Monitor
 	signer      *signer.Signer
 	relay       *relay.Receiver
@@ -75,7 +78,7 @@ func New(options Options) (*Host, error) {
 	if hostCount := len(options.Chain.GetGenesisEpoch().Hosts); options.Index < 0 || options.Index >= hostCount {
 		return nil, fmt.Errorf("host index %d is not below the host count %d", options.Index, hostCount)
 	}
-	h, chain, settings := &Host{options: options}, verification.CacheSeals(options.Chain), &options.Settings
+	h, chain, settings := &Host{options: options}, options.Records.Epochs.SelectChain(options.Chain), &options.Settings
 	directory := options.Directory.Bind(chain)
 	e := environment.New(options.Loop, environment.Options{
 		Chain: chain, Directory: directory, Self: directory.GetGenesisEpoch().HostPeers[options.Index], Network: options.Network, Overlay: options.Overlay,
@@ -91,9 +94,13 @@ func New(options Options) (*Host, error) {
 	if h.storedInputs, err = store.LoadInputs(); err != nil {
 		return nil, err
 	}
+	h.epochs, err = epochs.NewFollower(epochs.Options{Environment: e, Store: options.Records.Epochs, Sources: e.Producers, OnChange: h.handleEpochChange}, options.Records.GetLatestCertificate())
+	if err != nil {
+		return nil, err
+	}
 	h.finality, err = finality.Open(finality.Options{
 		Chain: chain, Directory: directory, Loop: e.Loop, Network: e.Network, Queue: e.Verifications, Database: options.Database, Records: options.Records, Logger: e.Logger,
-		OnCertificate: h.handleCertificate, OnVoid: h.handleVoid, OnSynced: h.handleSyncedHead, OnAlarm: h.handleAlarm, OnFatal: e.Fail,
+		Epochs: h.epochs, OnCertificate: h.handleCertificate, OnVoid: h.handleVoid, OnSynced: h.handleSyncedHead, OnAlarm: h.handleAlarm, OnFatal: e.Fail,
 	})
 	if err != nil {
 		return nil, err
@@ -145,7 +152,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 	h.voter = voting.New(voting.Options{
 		Environment: e, Signer: h.signer, Records: records, Lists: h.lists.Store, Storage: h.writer, Replies: h.replies, NewBudget: newBudget,
 		IsDecided: h.finality.IsDecided, GetHoldDelay: h.lists.GetHoldDelay, PublishFraudProof: h.gossip.PublishFraudProof,
-		MaySign: func(header *protocol.Header) bool { return h.recovery.MaySign(header) },
+		MaySign: func(header *protocol.Header) bool { return h.recovery.MaySign(header) }, DescribeAnnouncement: h.epochs.DescribeVerdict,
 		Verification: bucketverification.Options{
 			Loop: e.Loop, Checkers: h.signer.ListCheckers(), WorkerCount: h.options.WorkerCount, Fetch: h.relay.Fetch,
 			OnValid: func(block *protocol.BlockContext, data *protocol.BucketData, result protocol.BucketResult) {
@@ -167,6 +174,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 			return records.FindRecord(wire.RecordKey{Kind: wire.KindDoubleSeal, Height: height}) != nil
 		},
 	})
+	h.approver = approval.New(approval.Options{Environment: e, Epochs: h.epochs, SignApproval: h.signer.SignApproval})
 	h.surveyor = recovery.NewSurveyor(h.recovery, recovery.SurveyorOptions{Lists: h.lists.Store, NewBudget: newBudget, WorkerCount: h.options.WorkerCount, OnAnswers: h.advance})
 }
 
@@ -183,9 +191,9 @@ func (h *Host) Start() {
 	h.observer.Start()
 	h.restoreInputs()
 	// The database may lack these certificates. They are verified again, because a record can be imported.
-	if parent, void := h.signer.GetJustification(); parent != nil && h.options.Chain.VerifyCertificate(parent) == nil {
+	if parent, void := h.signer.GetJustification(); parent != nil && h.environment.Chain.VerifyCertificate(parent) == nil {
 		h.finality.AcceptCertificate(parent, nil)
-		if void != nil && h.options.Chain.GetChildEpoch(&parent.Header).VerifyVoidCertificate(void) == nil {
+		if void != nil && h.environment.IsEpochKnown(parent.Header.Number+1) && h.environment.Chain.GetChildEpoch(&parent.Header).VerifyVoidCertificate(void) == nil {
 			h.finality.AcceptVoid(void)
 		}
 	}
@@ -212,6 +220,8 @@ func (h *Host) Close() error { return h.signer.Close() }
 func (h *Host) tick() {
 	h.environment.Loop.After(tickInterval, h.tick)
 	h.relay.Homes.Tick()
+	h.epochs.Tick()
+	h.approver.Tick()
 	h.recovery.Tick()
 	h.surveyor.Tick()
 	h.voter.Tick()
@@ -250,7 +260,7 @@ func (h *Host) HandleMessage(sender wire.Peer, message wire.Message) {
 
 func (h *Host) routeMessage(sender wire.Peer, message wire.Message) {
 	if h.fatalErr != nil || h.relay.HandleMessage(sender, message) || h.gossip.HandleMessage(sender, message) || h.lists.HandleMessage(sender, message) ||
-		h.surveyor.HandleMessage(sender, message) {
+		h.surveyor.HandleMessage(sender, message) || h.epochs.HandleMessage(sender, message) {
 		return
 	}
 	switch message := message.(type) {
@@ -284,6 +294,8 @@ func (h *Host) handleRequest(sender wire.Peer, message wire.Message) {
 		h.blocks.HandleSealedBlockRequest(sender, message)
 	case *wire.SealQuery:
 		h.blocks.HandleSealQuery(sender, message)
+	case *wire.UpdateProposal:
+		h.approver.HandleProposal(sender, &message.Update)
 	case *wire.ClockQuery:
 		h.environment.SendAnswer(&wire.ClockAnswer{UnixMS: h.environment.Loop.Now().UnixMilli()}, sender)
 	case *wire.ReceiptQuery:

@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/consensus/liststore"
-	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/gateway/submission"
 	"github.com/sitarapay/bucketchain/internal/gateway/upstream"
 	"github.com/sitarapay/bucketchain/internal/ledger"
@@ -69,6 +69,7 @@ type Gateway struct {
 	node       *environment.Environment
 	options    Options
 	tracker    *finality.Tracker
+	epochs     *epochs.Follower
 	gossip     *gossip.Gossip
 	health     *health.Monitor
 	age        *query.AgeGuard
@@ -90,7 +91,7 @@ type Gateway struct {
 
 // New loads the gateway's blocks and state from disk. Without a state, the gateway downloads one after Start.
 func New(options Options) (*Gateway, error) {
-	chain, upstreams := verification.CacheSeals(options.Chain), options.Upstreams
+	chain, upstreams := options.Records.Epochs.SelectChain(options.Chain), options.Upstreams
 	store, err := ledger.OpenStore(chain, options.Database, options.FileSystem, options.Settings.Settings, options.Logger)
 	if err != nil {
 		return nil, err
@@ -133,9 +134,15 @@ func New(options Options) (*Gateway, error) {
 	g.Forwarder = submission.NewForwarder(submission.Options{Environment: node, Ledger: g.Ledger, Upstreams: upstreams, CheckReady: g.checkAdmission})
 	g.IsPending, g.CheckCurrent = g.Forwarder.IsPending, g.checkCurrent
 	g.lagReason.Store(new("starting"))
+	g.epochs, err = epochs.NewFollower(epochs.Options{
+		Environment: node, Store: options.Records.Epochs, Sources: sources, OnChange: func() { g.tracker.RetryHeldCertificates() },
+	}, options.Records.GetLatestCertificate())
+	if err != nil {
+		return nil, err
+	}
 	g.tracker, err = finality.Open(finality.Options{
 		Chain: chain, Loop: options.Loop, Network: upstreams, Queue: node.Verifications, Database: options.Database, Records: options.Records, Logger: node.Logger,
-		OnCertificate: g.handleCertificate, OnVoid: func(*protocol.VoidCertificate) {}, OnAlarm: func(string) { g.halt() }, OnFatal: g.fail,
+		Epochs: g.epochs, OnCertificate: g.handleCertificate, OnVoid: func(*protocol.VoidCertificate) {}, OnAlarm: func(string) { g.halt() }, OnFatal: g.fail,
 	})
 	return g, err
 }
@@ -173,6 +180,7 @@ func (g *Gateway) tick() {
 	} else if g.syncer.IsRebuilding() {
 		g.node.Network.Send(&wire.FinalRequest{}, g.node.SampleHosts(1)...)
 	}
+	g.epochs.Tick()
 	g.syncer.Advance()
 	g.Server.Tick()
 	g.maintainer.Tick()
@@ -186,7 +194,7 @@ func (g *Gateway) tick() {
 
 // HandleMessage implements wire.Handler.
 func (g *Gateway) HandleMessage(sender wire.Peer, message wire.Message) {
-	if g.gossip.HandleMessage(sender, message) || g.node.Loop.IsClosed() || g.syncer.HandleMessage(sender, message) {
+	if g.gossip.HandleMessage(sender, message) || g.node.Loop.IsClosed() || g.syncer.HandleMessage(sender, message) || g.epochs.HandleMessage(sender, message) {
 		return
 	}
 	switch message := message.(type) {

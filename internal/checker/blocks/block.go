@@ -13,7 +13,7 @@ import (
 type Block struct {
 	Sealed *protocol.SealedHeader
 	Hash   protocol.Hash
-	// Epoch is that of the header's number. A block whose parent's child is in another epoch gets neither Context nor Justification.
+	// Epoch is that of the parent's child, or of the header's number while the parent is unknown. If they differ, the block is opened again.
 	Epoch      *membership.Epoch
 	Committees *protocol.Committees
 	// Context is set once the parent header, the named certificate and its lists are known. Buckets can then be verified.

@@ -78,6 +78,26 @@ func (t *Table) findBlock(hash protocol.Hash) *Block {
 	return nil
 }
 
+// findParent returns the final or sealed parent of header, or nil.
+func (t *Table) findParent(header *protocol.Header) *protocol.Header {
+	if final := t.Finality.FindHeader(header.ParentHash); final != nil {
+		return &final.Header
+	} else if sealed := t.findBlock(header.ParentHash); sealed != nil {
+		return &sealed.Sealed.Header
+	}
+	return nil
+}
+
+// findNumber returns the number that selects the epoch of header. Its own field may be fraudulent, so the parent decides if it is known.
+func (t *Table) findNumber(header *protocol.Header) uint64 {
+	if header.IsVersion3 {
+		if parent := t.findParent(header); parent != nil {
+			return parent.Number + 1
+		}
+	}
+	return header.Number
+}
+
 // HasHeight reports whether the table has a block at height.
 func (t *Table) HasHeight(height uint64) bool {
 	return slices.ContainsFunc(t.blocks, func(block *Block) bool { return block.GetHeight() == height })
@@ -114,7 +134,11 @@ func (t *Table) HandleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
 	if message.Void != nil {
 		t.Finality.HandleVoid(sender, message.Void)
 	}
-	t.Verify(sender, verification.ComputeKey(sealed), func() error { return t.Chain.GetEpoch(sealed.Header.Number).VerifySeal(sealed) }, func() {
+	number := t.findNumber(&sealed.Header)
+	if !t.RequireEpoch(sender, number) {
+		return
+	}
+	t.Verify(sender, verification.ComputeKey(sealed), func() error { return t.Chain.GetEpoch(number).VerifySeal(sealed) }, func() {
 		block := t.openBlock(sealed, sender)
 		if block == nil {
 			return
@@ -196,7 +220,7 @@ func (t *Table) openBlock(sealed *protocol.SealedHeader, source wire.Peer) *Bloc
 		oldest := t.blocks[slices.IndexFunc(t.blocks, func(block *Block) bool { return signed == nil || block.Sealed.Header != signed.Header })]
 		t.closeBlocks(func(block *Block) bool { return block == oldest })
 	}
-	epoch := t.Directory.GetEpoch(sealed.Header.Number)
+	epoch := t.Directory.GetEpoch(t.findNumber(&sealed.Header))
 	block := &Block{Sealed: sealed, Hash: hash, Epoch: epoch, Committees: epoch.NewCommittees(sealed.Seed()), source: source, openTime: t.Loop.Elapsed(), stagesMS: map[string]float64{}}
 	block.RecordStage = func(stage string) { t.recordStage(block, stage) }
 	t.blocks = append(t.blocks, block)
@@ -257,8 +281,18 @@ func (t *Table) Advance() {
 }
 
 func (t *Table) advanceBlock(block *Block) {
-	if !block.IsClosed {
-		t.resolveInputs(block)
-		t.Worker.AdvanceBlock(block)
+	if block.IsClosed {
+		return
 	}
+	if block.Justification == nil && t.Directory.GetEpoch(t.findNumber(&block.Sealed.Header)) != block.Epoch {
+		// The header names a number of another epoch than its parent's child's, whose pool must void it.
+		stale := block
+		t.closeBlocks(func(other *Block) bool { return other == stale })
+		if block = t.openBlock(stale.Sealed, stale.source); block == nil {
+			return
+		}
+		block.named = stale.named
+	}
+	t.resolveInputs(block)
+	t.Worker.AdvanceBlock(block)
 }

@@ -92,6 +92,9 @@ func (c *collection) buildConfirmationRequest() wire.Message {
 	if c.Chain.CheckAnchor(c.proposal.Slot, anchor) != nil {
 		anchor = c.proposal.Slot
 	}
+	for anchor > c.proposal.Slot && !c.isAnchorAllowed(c.proposal.Slot, anchor) { // The epoch ends before that deadline.
+		anchor--
+	}
 	if c.anchor = anchor; c.confirmations[anchor] == nil {
 		c.confirmations[anchor] = pool.NewSignatures(c.epoch, c.verifier, c.Chain.BuildConfirmationMessage(c.hash, anchor), func(quorum protocol.QuorumSignature) {
 			c.announceConfirmed(&protocol.InclusionList{Proposal: c.proposal, Quorum: quorum, Anchor: anchor})

@@ -170,7 +170,8 @@ func (m *member) handleConfirmationRequest(sender wire.Peer, request *wire.Confi
 		sender: sender,
 		isReady: func() bool {
 			// The acknowledgements prove that the slot is final.
-			return m.lists[hash] != nil && m.lists[hash].isDue && anchor <= max(m.finalNumber, m.store.GetCertifiedList(hash).Proposal.Slot)
+			return m.lists[hash] != nil && m.lists[hash].isDue && anchor <= max(m.finalNumber, m.store.GetCertifiedList(hash).Proposal.Slot) &&
+				m.IsEpochKnown(anchor+protocol.ListDeadlineOffset)
 		},
 		fetchDependencies: func() {
 			m.fetchList(sender, hash)
@@ -182,7 +183,7 @@ func (m *member) handleConfirmationRequest(sender wire.Peer, request *wire.Confi
 
 func (m *member) confirmList(sender wire.Peer, hash protocol.Hash, anchor uint64) {
 	list, confirmations := m.store.GetCertifiedList(hash), m.lists[hash].confirmations
-	if sender != m.getAuthorPeer(list.Proposal.Slot, list.Proposal.Author) || m.Chain.CheckAnchor(list.Proposal.Slot, anchor) != nil {
+	if sender != m.getAuthorPeer(list.Proposal.Slot, list.Proposal.Author) || !m.isAnchorAllowed(list.Proposal.Slot, anchor) {
 		return
 	}
 	if confirmations[anchor] == nil {
@@ -198,6 +199,11 @@ func (m *member) confirmList(sender wire.Peer, hash protocol.Hash, anchor uint64
 		}
 		return m.Signer.SignConfirmation(list, anchor, done)
 	})
+}
+
+// isAnchorAllowed also requires a deadline within the list's epoch, because the next pool enforces none of its lists.
+func (s *shared) isAnchorAllowed(slot, anchor uint64) bool {
+	return s.Chain.CheckAnchor(slot, anchor) == nil && s.Chain.CanResolveList(slot, anchor+protocol.ListDeadlineOffset)
 }
 
 func (m *member) handleListRequest(sender wire.Peer, request *wire.ListRequest) {

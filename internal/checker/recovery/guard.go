@@ -75,10 +75,12 @@ type Options struct {
 // Guard enables the signer once it is safe, and answers other hosts' queries. Its methods run on the loop.
 type Guard struct {
 	Options
-	// epoch is that of the number after the latest final one at the start. Its pool answers the queries.
+	// epoch has the pool that answers the queries: that of the number after the latest final one.
 	epoch *membership.Epoch
-	phase phase
-	nonce uint64
+	// needsNewPool is set in phaseTrusting from a change of the pool until a quorum of the new one has answered.
+	needsNewPool bool
+	phase        phase
+	nonce        uint64
 	// answers holds the other hosts' answers. It is nil in phaseRecovered.
 	answers *pool.Answers[wire.RecoveryAnswer]
 	// uncertainHeight is the highest height at which the host may have forgotten a signature.
@@ -100,11 +102,30 @@ type Guard struct {
 
 // NewGuard returns the guard of a host that has just started.
 func NewGuard(options Options) *Guard {
-	epoch := options.GetCurrentEpoch()
-	g := &Guard{Options: options, epoch: epoch, nonce: options.Random.Uint64(), answers: pool.NewAnswers[wire.RecoveryAnswer](epoch)}
-	g.queries = g.CollectQuorum(pool.Query{Epoch: epoch, BuildRequest: g.buildQuery, IsMissing: g.needsQuery, Backoff: queryBackoff})
+	g := &Guard{Options: options, nonce: options.Random.Uint64()}
+	g.startQueries()
 	g.resetLimitCopies()
 	return g
+}
+
+// startQueries forgets the answers of any earlier pool.
+func (g *Guard) startQueries() {
+	g.epoch = g.GetCurrentEpoch().Base
+	g.answers = pool.NewAnswers[wire.RecoveryAnswer](g.epoch)
+	g.queries = g.CollectQuorum(pool.Query{Epoch: g.epoch, BuildRequest: g.buildQuery, IsMissing: g.needsQuery, Backoff: queryBackoff})
+}
+
+// followPool queries again once the pool has changed: an earlier pool's answers do not bound what this host may have
+// signed in a later one. Queries and answers name no epoch, so they count in every epoch with the same pool.
+func (g *Guard) followPool() {
+	if g.phase == phaseRecovered || g.phase == phaseAwaitingNumber || g.GetCurrentEpoch().Base == g.epoch {
+		return
+	}
+	if g.startQueries(); g.phase == phaseTrusting {
+		g.needsNewPool = true
+	} else {
+		g.phase = phaseQuerying
+	}
 }
 
 // IsRecovering reports whether the signer is still disabled.
@@ -200,7 +221,7 @@ func (g *Guard) tallyAnswers(isMatch func(*wire.RecoveryAnswer) bool) (stake int
 // Advance takes every step that the answers and the certificates allow.
 func (g *Guard) Advance() {
 	final := &g.Finality.GetHead().Header
-	if g.phase == phaseQuerying {
+	if g.followPool(); g.phase == phaseQuerying {
 		// A signature at height k needed a pool quorum's at k-1, and one honest host of that quorum is in this one.
 		if stake, height := g.tallyAnswers(g.isEligible); stake >= g.epoch.PoolQuorum() {
 			g.phase, g.uncertainHeight = phaseAwaitingHeight, height+1
@@ -219,7 +240,12 @@ func (g *Guard) Advance() {
 	if g.IsRecovering() && g.Signer.HasRecord() && g.isStalled() {
 		g.trustRecord()
 	}
-	if g.phase == phaseTrusting {
+	if g.needsNewPool {
+		if stake, height := g.tallyAnswers(g.hasConfirmedLists); stake+g.epoch.GetStake(g.Self) >= g.epoch.PoolQuorum() {
+			g.needsNewPool, g.uncertainHeight = false, max(g.uncertainHeight, height+1, g.Finality.GetDecidedHeight()+1)
+		}
+	}
+	if g.phase == phaseTrusting && !g.needsNewPool {
 		if g.enforceForgottenLists(); g.hasPassedForgottenDeadlines() {
 			g.phase, g.answers, g.enforcedLists = phaseRecovered, nil, nil
 		}
@@ -268,6 +294,9 @@ func (g *Guard) trustRecord() {
 // the host has recovered, or the header is the recorded one, or neither this host nor a pool quorum knows another
 // header at its height.
 func (g *Guard) MaySign(header *protocol.Header) bool {
+	if g.phase == phaseTrusting && (g.needsNewPool || g.GetCurrentEpoch().Base != g.epoch) {
+		return false
+	}
 	if g.phase != phaseTrusting || header.Height > g.uncertainHeight {
 		return !g.IsRecovering()
 	}

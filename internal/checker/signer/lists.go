@@ -149,7 +149,7 @@ func (s *Signer) FindMissingLists(block Block, set protocol.ListSet) protocol.Li
 		for index := range entries {
 			entry := &entries[index]
 			epoch := chain.GetListEpoch(entry.getSlot())
-			isRequired := number >= epoch.GetListVoteNumber(entry.getFirstAnchor()) && epoch.IsListAllowed(entry.getSlot(), number)
+			isRequired := number >= epoch.GetListVoteNumber(entry.getFirstAnchor()) && chain.IsListAllowed(entry.getSlot(), number)
 			if isRequired && !slices.Contains(set, entry.Hash) && !slices.Contains(block.ResolvedLists, entry.Hash) {
 				missing = append(missing, entry.Hash)
 			}

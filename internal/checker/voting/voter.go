@@ -48,6 +48,8 @@ type Options struct {
 	IsDecided func(height uint64) bool
 	// MaySign reports whether recovery allows a signature on a header.
 	MaySign func(*protocol.Header) bool
+	// DescribeAnnouncement returns why the next_epoch_hash of a header of version 3 forbids a vote for now, or "".
+	DescribeAnnouncement func(header, parent *protocol.Header) string
 	// GetHoldDelay returns how much longer a vote on a number must wait for inclusion lists.
 	GetHoldDelay func(number uint64) time.Duration
 	// PublishFraudProof stores and spreads this host's own finding.
@@ -210,6 +212,8 @@ func (v *Voter) GetNotReadyReason(height uint64) string {
 		case s.block.GetHeight() != height || s.isReserved || s.isVoidStarted:
 		case !v.MaySign(&s.block.Sealed.Header):
 			return fmt.Sprintf("height %d has two sealed headers, and this host may have signed either before it restarted", height)
+		case s.describeAnnouncement() != "":
+			return s.describeAnnouncement()
 		case s.isTimestampAhead():
 			return fmt.Sprintf("the timestamp at height %d is more than %s ahead of this host's clock", height, s.block.Epoch.MaxClockDrift())
 		}

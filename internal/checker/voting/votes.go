@@ -130,7 +130,7 @@ func (s *session) reserveVote() bool {
 	if s.isReserved {
 		return true
 	}
-	if s.isHeld || s.isTimestampAhead() || !s.MaySign(&s.block.Sealed.Header) {
+	if s.isHeld || s.isTimestampAhead() || !s.MaySign(&s.block.Sealed.Header) || s.describeAnnouncement() != "" {
 		return false
 	}
 	if delay := s.GetHoldDelay(s.block.Justification.Parent.Header.Number + 1); delay > 0 {
@@ -148,6 +148,14 @@ func (s *session) reserveVote() bool {
 	s.isReserved = true
 	s.Signer.AfterSync(func() { s.block.RecordStage(api.StageSync) })
 	return true
+}
+
+// describeAnnouncement returns why the next_epoch_hash of a justified block forbids a vote, or "".
+func (s *session) describeAnnouncement() string {
+	if header := &s.block.Sealed.Header; header.IsVersion3 && s.block.Justification != nil {
+		return s.DescribeAnnouncement(header, &s.block.Justification.Parent.Header)
+	}
+	return ""
 }
 
 func (s *session) isTimestampAhead() bool {
@@ -174,7 +182,7 @@ func (s *session) acceptListSet(ballot *ballot) bool {
 	}
 	ballot.unanswered = nil
 	ballot.isAccepted = len(unknown)+len(missing) == 0 && !slices.ContainsFunc(ballot.set, func(hash protocol.Hash) bool {
-		return !s.block.Epoch.IsListAllowed(s.Lists.GetCertifiedList(hash).Proposal.Slot, number)
+		return !s.Chain.IsListAllowed(s.Lists.GetCertifiedList(hash).Proposal.Slot, number)
 	})
 	return ballot.isAccepted
 }

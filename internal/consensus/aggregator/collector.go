@@ -11,12 +11,14 @@ import (
 type Collector struct {
 	group    *group
 	onQuorum func(protocol.QuorumSignature)
+	// Threshold is the count of signers that suffices. It may change before the first signature.
+	Threshold int
 }
 
 // NewCollector returns a collector that calls onQuorum once, with a valid signature, and never from
 // within AddSignature.
 func NewCollector(verifier *Verifier, message []byte, onQuorum func(protocol.QuorumSignature)) *Collector {
-	collector := &Collector{onQuorum: onQuorum}
+	collector := &Collector{onQuorum: onQuorum, Threshold: verifier.epoch.PoolQuorum()}
 	collector.group = newGroup(verifier, message, nil, collector.advance)
 	return collector
 }
@@ -51,12 +53,12 @@ func (c *Collector) Close() {
 
 func (c *Collector) advance() {
 	epoch := c.group.verifier.epoch
-	if c.group.verified.total >= epoch.PoolQuorum() {
+	if c.group.verified.total >= c.Threshold {
 		signers := protocol.NewBitmap(int(epoch.CheckerCount))
 		sum := epoch.Scheme.Aggregate(c.group.collectVerified(signers.Set))
 		c.Close()
 		c.onQuorum(protocol.QuorumSignature{Signers: signers, Signature: epoch.Scheme.EncodeSignature(sum)})
-	} else if c.group.claimed.total >= epoch.PoolQuorum() {
+	} else if c.group.claimed.total >= c.Threshold {
 		c.group.flush()
 	}
 }

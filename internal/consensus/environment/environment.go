@@ -54,7 +54,9 @@ type Environment struct {
 	// Uptime advances only in the role's ticks, so neither a pause nor a clock step affects retry timers.
 	Uptime time.Duration
 
-	finalNumber     *atomic.Uint64
+	finalNumber *atomic.Uint64
+	// knownNumber is the highest number whose epoch Chain is known to have.
+	knownNumber     uint64
 	requests        *verification.Queue
 	invalidMessages prometheus.Counter
 }
@@ -84,6 +86,24 @@ func (e *Environment) GetCurrentEpoch() *membership.Epoch {
 	return e.Directory.GetEpoch(e.finalNumber.Load() + 1)
 }
 
+// RaiseKnownNumber records that Chain has the epoch of every number up to number.
+func (e *Environment) RaiseKnownNumber(number uint64) { e.knownNumber = max(e.knownNumber, number) }
+
+// IsEpochKnown reports whether no epoch that Chain lacks can have number.
+func (e *Environment) IsEpochKnown(number uint64) bool {
+	return number <= e.knownNumber || e.Chain.GetLatestEpoch().Record == nil
+}
+
+// RequireEpoch is IsEpochKnown for a number in a message of sender. Otherwise the node asks for later epochs, and the
+// caller drops the message: under a wrong epoch, a forged value could pass, and an honest sender could be banned.
+func (e *Environment) RequireEpoch(sender wire.Peer, number uint64) bool {
+	isKnown := e.IsEpochKnown(number)
+	if !isKnown && e.Verifications.OnUnknownEpoch != nil {
+		e.Verifications.OnUnknownEpoch(sender)
+	}
+	return isKnown
+}
+
 // IsTimerDue reports whether Uptime has reached *deadline, and if so moves *deadline to interval from now.
 func (e *Environment) IsTimerDue(deadline *time.Duration, interval time.Duration) bool {
 	if e.Uptime < *deadline {
@@ -107,7 +127,7 @@ func (e *Environment) Write(operation func() error, onSuccess func()) {
 func (e *Environment) Verify(sender wire.Peer, key verification.Key, check func() error, onValid func()) {
 	e.Verifications.Verify(sender, key, func() error {
 		err := check()
-		if err != nil {
+		if err != nil && !e.Verifications.IsExcused(err) {
 			e.invalidMessages.Inc()
 		}
 		return err

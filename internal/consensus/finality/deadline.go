@@ -31,6 +31,10 @@ func DescribeMissedDeadline(missed *wire.MissedDeadline) string {
 
 // verifyMissedDeadline accepts no surplus value, because a node stores the evidence and sends it to every peer.
 func verifyMissedDeadline(chain *protocol.Chain, missed *wire.MissedDeadline) error {
+	// Only a certificate shows that the chain lacks the list's epoch, in which case the sender is not at fault.
+	if err := chain.VerifyCertificate(&missed.Certificate); err != nil {
+		return err
+	}
 	if err := chain.VerifyInclusionList(&missed.List); err != nil {
 		return err
 	}
@@ -59,5 +63,5 @@ func verifyMissedDeadline(chain *protocol.Chain, missed *wire.MissedDeadline) er
 	if !isMissed || len(usedHashes) != len(missed.ListSets) {
 		return fmt.Errorf("%w: the list sets of a missed deadline are not those of the numbers %d to %d, or one holds the list", protocol.ErrInvalid, firstNumber, lastNumber)
 	}
-	return chain.VerifyCertificate(&missed.Certificate)
+	return nil
 }

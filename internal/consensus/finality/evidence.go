@@ -112,7 +112,11 @@ func (e Evidence) Verify(chain *protocol.Chain) error {
 		}
 	}
 	for _, void := range e.Voids {
-		if err := findVoidEpoch(chain, void, e.Certificates).VerifyVoidCertificate(void); err != nil {
+		epoch := findEvidenceEpoch(chain, void, e.Certificates)
+		if epoch == nil {
+			return fmt.Errorf("%w: the void certificate of height %d neither follows nor contradicts a certificate", protocol.ErrInvalid, void.Height)
+		}
+		if err := epoch.VerifyVoidCertificate(void); err != nil {
 			return err
 		}
 	}

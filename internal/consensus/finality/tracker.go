@@ -35,6 +35,8 @@ type Options struct {
 	Database  storage.Database
 	Records   *records.Store
 	Logger    *slog.Logger
+	// Epochs may be nil if the chain gains no epoch.
+	Epochs Epochs
 	// OnCertificate receives each accepted certificate that FindCertificate lacked. A header may have several.
 	OnCertificate func(certificate *protocol.Certificate, isNewHead bool)
 	// OnVoid receives each void certificate that raises GetDecidedHeight, before it is stored.
@@ -57,6 +59,8 @@ type Tracker struct {
 	// voids is ascending by height.
 	voids []*protocol.VoidCertificate
 	alarm alarm
+	// held is in order of arrival.
+	held []heldCertificate
 
 	jobs                          []job
 	isJobRunning, isSyncScheduled bool
@@ -156,12 +160,15 @@ func (t *Tracker) VerifyCertificate(sender wire.Peer, certificate *protocol.Cert
 }
 
 // AcceptCertificate takes a verified certificate of any number. Unless there is an alarm, it calls OnCertificate and
-// then onAccepted, which may be nil. For a new head or a recent header, both run before it returns.
+// then onAccepted, which may be nil. For a new head or a recent header, both run before it returns,
+// unless the node must first prepare an epoch that the header announces.
 // A role writes and serves a block only after that.
 func (t *Tracker) AcceptCertificate(certificate *protocol.Certificate, onAccepted func()) {
 	header, recent := &certificate.Header, t.getRecentDecisions()
 	switch {
 	case !t.checkConflict(t.findConflict(recent, certificate)):
+	case header.Number > t.head.Header.Number && t.options.Epochs != nil && !t.options.Epochs.PrepareCertificate(certificate):
+		t.holdCertificate(certificate, onAccepted)
 	case header.Number > t.head.Header.Number:
 		t.head = certificate
 		if t.options.OnSynced != nil {
@@ -190,27 +197,22 @@ func (t *Tracker) publishCertificate(certificate *protocol.Certificate, isNewHea
 
 // HandleVoid verifies and accepts a peer's void certificate of any height, unless that height is known to be void.
 func (t *Tracker) HandleVoid(sender wire.Peer, void *protocol.VoidCertificate) {
-	epoch := findVoidEpoch(t.options.Chain, void, t.getRecentDecisions().Certificates)
+	epoch, head := t.findVoidEpoch(void), &t.head.Header
 	verify, accept := func() error { return epoch.VerifyVoidCertificate(void) }, func() { t.AcceptVoid(void) }
 	if !t.IsDecided(void.Height) {
-		t.options.Queue.Verify(sender, verification.ComputeKey(void), verify, accept)
+		// Without its epoch, the void is dropped. Producers repeat it to each node that stays at its height.
+		if epoch != nil {
+			t.options.Queue.Verify(sender, verification.ComputeKey(void), verify, accept)
+		}
 	} else if !t.isRecentVoid(void.Height) {
 		t.verifyIfNeeded(sender, func() (bool, error) {
 			stored, err := t.options.Records.GetVoidCertificate(void.Height)
-			return stored == nil, err
+			if stored == nil && err == nil && epoch == nil {
+				epoch, err = t.readVoidEpoch(void, head)
+			}
+			return stored == nil && epoch != nil, err
 		}, verify, accept)
 	}
-}
-
-// findVoidEpoch returns the epoch of a child of the void's parent. A void certificate names no number, so for a parent
-// that is not among certificates it returns the latest epoch, which is right only while the chain has one.
-func findVoidEpoch(chain *protocol.Chain, void *protocol.VoidCertificate, certificates []*protocol.Certificate) *protocol.Epoch {
-	for _, certificate := range certificates {
-		if certificate.Header.Hash() == void.ParentHash {
-			return chain.GetChildEpoch(&certificate.Header)
-		}
-	}
-	return chain.GetLatestEpoch()
 }
 
 // AcceptVoid takes a verified void certificate of any height. OnVoid, if it applies, runs before it returns.

@@ -104,10 +104,10 @@ func (s *Store) HandleList(sender wire.Peer, certified *protocol.CertifiedList) 
 			s.HandleConfirmation(sender, early)
 		}
 	}
-	if s.isNeeded(list) {
-		s.options.Verify(sender, verification.ComputeKey(certified), func() error { return s.options.Chain.VerifyCertifiedList(certified) }, accept)
-	} else {
+	if !s.isNeeded(list) {
 		accept()
+	} else if s.options.RequireEpoch(sender, certified.Proposal.Slot+1) {
+		s.options.Verify(sender, verification.ComputeKey(certified), func() error { return s.options.Chain.VerifyCertifiedList(certified) }, accept)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -45,14 +47,16 @@ func listMembers(producers []protocol.Producer, hosts []protocol.Host) []Member 
 	return members
 }
 
-// Directory maps node keys to handles and roles, and block numbers to epochs. It is immutable.
+// Directory maps node keys to handles and roles, and block numbers to epochs. It is safe for concurrent use.
+// Its members are fixed, and it gains the epochs of a live chain.
 // Nothing but the directory may derive a role or an index from a handle.
 type Directory struct {
 	members []Member
 	peers   map[protocol.PublicKey]wire.Peer
 	chain   *protocol.Chain
-	// epochs is indexed by protocol.Epoch.Index.
-	epochs []*Epoch
+	// epochs is indexed by protocol.Epoch.Index, and may lag behind chain. extendMutex serializes its writers.
+	epochs      atomic.Pointer[[]*Epoch]
+	extendMutex sync.Mutex
 	// producers and hosts hold the members of all epochs, in order of their first appearance.
 	producers, hosts []wire.Peer
 }
@@ -84,11 +88,20 @@ func (d *Directory) Bind(chain *protocol.Chain) *Directory {
 		bound.members = slices.Clone(d.members)
 		maps.Copy(bound.peers, d.peers)
 	}
+	var epochs []*Epoch
 	for _, epoch := range chain.ListEpochs() {
-		bound.epochs = append(bound.epochs, bound.bindEpoch(epoch))
+		if hasPreviousMembers(epoch) {
+			epochs = append(epochs, epochs[len(epochs)-1].newSuccessor(epoch))
+		} else {
+			epochs = append(epochs, bound.bindEpoch(epoch))
+		}
 	}
+	bound.epochs.Store(&epochs)
 	isListed := make([]bool, len(bound.members))
-	for _, epoch := range bound.epochs {
+	for _, epoch := range epochs {
+		if epoch.Base != epoch {
+			continue
+		}
 		for _, peer := range epoch.peers {
 			if isListed[peer] {
 				continue
@@ -116,6 +129,32 @@ func (d *Directory) bindEpoch(epoch *protocol.Epoch) *Epoch {
 	return newEpoch(epoch, peers, len(d.members))
 }
 
+// hasPreviousMembers reports whether epoch has the pool, the producers and the parameters of the one before it.
+// Epoch 1 repeats those of the genesis.
+func hasPreviousMembers(epoch *protocol.Epoch) bool {
+	record := epoch.Record
+	return record != nil && len(record.Removed)+len(record.Added) == 0 && (record.Configuration == nil || record.Index == 1)
+}
+
+// resolveEpoch returns an epoch of the chain with its handles. An epoch that the chain has gained since Bind must have
+// the members of the previous one, which package epochs checks before it adds one.
+func (d *Directory) resolveEpoch(epoch *protocol.Epoch) *Epoch {
+	if epochs := *d.epochs.Load(); epoch.Index < uint64(len(epochs)) {
+		return epochs[epoch.Index]
+	}
+	d.extendMutex.Lock()
+	defer d.extendMutex.Unlock()
+	epochs := *d.epochs.Load()
+	for _, added := range d.chain.ListEpochs()[len(epochs):] {
+		if !hasPreviousMembers(added) {
+			panic(fmt.Sprintf("epoch %d changes the members of a running node", added.Index))
+		}
+		epochs = append(epochs, epochs[len(epochs)-1].newSuccessor(added))
+	}
+	d.epochs.Store(&epochs)
+	return epochs[epoch.Index]
+}
+
 // CountMembers returns the upper bound of the handles.
 func (d *Directory) CountMembers() int { return len(d.members) }
 
@@ -141,20 +180,20 @@ func (d *Directory) ListProducers() []wire.Peer { return slices.Clip(d.producers
 func (d *Directory) ListHosts() []wire.Peer { return slices.Clip(d.hosts) }
 
 // GetEpoch returns the epoch of the block with number.
-func (d *Directory) GetEpoch(number uint64) *Epoch { return d.epochs[d.chain.GetEpoch(number).Index] }
+func (d *Directory) GetEpoch(number uint64) *Epoch { return d.resolveEpoch(d.chain.GetEpoch(number)) }
 
 // GetChildEpoch is protocol.Chain.GetChildEpoch with handles.
 func (d *Directory) GetChildEpoch(parent *protocol.Header) *Epoch {
-	return d.epochs[d.chain.GetChildEpoch(parent).Index]
+	return d.resolveEpoch(d.chain.GetChildEpoch(parent))
 }
 
 // GetListEpoch is protocol.Chain.GetListEpoch with handles.
 func (d *Directory) GetListEpoch(slot uint64) *Epoch {
-	return d.epochs[d.chain.GetListEpoch(slot).Index]
+	return d.resolveEpoch(d.chain.GetListEpoch(slot))
 }
 
 // GetGenesisEpoch returns the first epoch.
-func (d *Directory) GetGenesisEpoch() *Epoch { return d.epochs[0] }
+func (d *Directory) GetGenesisEpoch() *Epoch { return (*d.epochs.Load())[0] }
 
 // GetLatestEpoch returns the last known epoch, which may not have begun.
-func (d *Directory) GetLatestEpoch() *Epoch { return d.epochs[len(d.epochs)-1] }
+func (d *Directory) GetLatestEpoch() *Epoch { return d.resolveEpoch(d.chain.GetLatestEpoch()) }

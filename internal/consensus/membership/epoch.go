@@ -15,6 +15,10 @@ type Epoch struct {
 	// ProducerPeers is parallel to Producers, and HostPeers to Hosts. The caller must not modify them.
 	ProducerPeers, HostPeers []wire.Peer
 
+	// Base is the first of the consecutive epochs with this one's members and configuration, which may be this one.
+	// State that depends only on those, such as a tally by host index, stays valid while Base stays.
+	Base *Epoch
+
 	// peers holds ProducerPeers and then HostPeers. positions is its inverse, with -1 for other handles.
 	peers     []wire.Peer
 	positions []int32
@@ -26,6 +30,7 @@ func newEpoch(epoch *protocol.Epoch, peers []wire.Peer, handleCount int) *Epoch 
 		Epoch: epoch, ProducerPeers: peers[:producerCount:producerCount], HostPeers: peers[producerCount:],
 		peers: peers, positions: slices.Repeat([]int32{-1}, handleCount),
 	}
+	e.Base = e
 	for position, peer := range peers {
 		if e.positions[peer] >= 0 {
 			panic(fmt.Sprintf("members %d and %d of epoch %d have the same node key", e.positions[peer], position, epoch.Index))
@@ -33,6 +38,13 @@ func newEpoch(epoch *protocol.Epoch, peers []wire.Peer, handleCount int) *Epoch 
 		e.positions[peer] = int32(position)
 	}
 	return e
+}
+
+// newSuccessor returns the next epoch, which has the members of e.
+func (e *Epoch) newSuccessor(next *protocol.Epoch) *Epoch {
+	successor := *e
+	successor.Epoch = next
+	return &successor
 }
 
 // ListPeers returns the producers and then the hosts, so a member's index in it is its position.

@@ -19,6 +19,13 @@ func NewSignatures(epoch *membership.Epoch, verifier *aggregator.Verifier, messa
 	return &Signatures{epoch: epoch, collector: aggregator.NewCollector(verifier.ForEpoch(epoch.Epoch), message, onQuorum)}
 }
 
+// NewMajoritySignatures is NewSignatures for an approval, which needs over half of the pool.
+func NewMajoritySignatures(epoch *membership.Epoch, verifier *aggregator.Verifier, message []byte, onMajority func(protocol.QuorumSignature)) *Signatures {
+	signatures := NewSignatures(epoch, verifier, message, onMajority)
+	signatures.collector.Threshold = int(epoch.CheckerCount)/2 + 1
+	return signatures
+}
+
 // AddSignature takes the unverified signature of all checkers of sender. It ignores a sender that is not a host of the epoch.
 func (s *Signatures) AddSignature(sender wire.Peer, signature protocol.Signature) {
 	if host := s.epoch.GetHostIndex(sender); host >= 0 {

@@ -4,6 +4,7 @@ package verification
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -41,6 +42,9 @@ type Queue struct {
 	MaxWaitingCount int
 	// OnBan, if not nil, receives each peer whose checks a ban has dropped.
 	OnBan func(wire.Peer)
+	// OnUnknownEpoch, if not nil, receives the sender of a value that fails with protocol.ErrUnknownEpoch, in place of a ban.
+	// It is set before the first check.
+	OnUnknownEpoch func(senders ...wire.Peer)
 
 	directory *membership.Directory
 	loop      eventloop.Loop
@@ -149,11 +153,18 @@ func (q *Queue) finish(key Key, requests []request, err error) {
 		peer.activeCount--
 		if err == nil {
 			request.onValid()
+		} else if q.IsExcused(err) {
+			q.OnUnknownEpoch(request.sender)
 		} else {
 			q.Ban(request.sender, err)
 		}
 		q.dispatch(peer)
 	}
+}
+
+// IsExcused reports whether err may only mean that this node lacks an epoch. It is safe for concurrent use.
+func (q *Queue) IsExcused(err error) bool {
+	return q.OnUnknownEpoch != nil && errors.Is(err, protocol.ErrUnknownEpoch)
 }
 
 // Ban drops the checks of a sender of an invalid value for a time.

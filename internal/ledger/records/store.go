@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/ledger/epochstore"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -39,6 +40,9 @@ var ErrConflict = errors.New("conflicting certificates")
 
 // Store is safe for concurrent use.
 type Store struct {
+	// Epochs shares the database. Its Chain is the one that Open received, with every later epoch.
+	Epochs *epochstore.Store
+
 	database  storage.Database
 	chain     *protocol.Chain
 	retention Retention
@@ -76,7 +80,11 @@ func OpenForReading(database storage.Database, chain *protocol.Chain) (*Store, e
 }
 
 func loadStore(database storage.Database, chain *protocol.Chain, retention Retention, steps ...func(*Store) error) (*Store, error) {
-	store := &Store{database: database, chain: chain, retention: retention, changed: make(chan struct{}), index: newIndex()}
+	epochs, err := epochstore.Open(database, chain)
+	if err != nil {
+		return nil, err
+	}
+	store := &Store{Epochs: epochs, database: database, chain: epochs.Chain, retention: retention, changed: make(chan struct{}), index: newIndex()}
 	store.latest.Store(chain.GenesisCertificate())
 	for _, load := range steps {
 		if err := load(store); err != nil {

@@ -232,8 +232,9 @@ func (m *Monitor) GetStatus(served *protocol.Header) api.Status {
 	now := m.options.Loop.Elapsed()
 	stall := m.describeStall(now)
 	detail := cmp.Or(JoinReasons(m.role.NotReadyReason, m.describeClock(now), m.describePause(now), stall), m.describeStaleHead(served))
+	epoch := m.options.Chain.GetEpoch(served.Number)
 	return api.Status{
-		ChainID: m.options.Chain.ID, FinalNumber: served.Number, FinalHeight: served.Height, FinalHash: served.Hash(),
+		ChainID: m.options.Chain.ID, FinalNumber: served.Number, FinalHeight: served.Height, FinalHash: served.Hash(), Epoch: epoch.Index, CheckerCount: epoch.CheckerCount,
 		Height: m.role.Height, Ready: detail == "", Stalled: stall != "", Detail: detail,
 	}
 }

@@ -101,7 +101,7 @@ func (o *Observer) runLocked(update func()) {
 
 // HandleCertificate takes one verified certificate of each new number.
 func (o *Observer) HandleCertificate(certificate *protocol.Certificate) {
-	if len(o.uncounted) < maxUncountedCount && certificate.Header.Number > 0 && o.node.Directory.GetEpoch(certificate.Header.Number) == o.epoch {
+	if len(o.uncounted) < maxUncountedCount && certificate.Header.Number > 0 && o.node.Directory.GetEpoch(certificate.Header.Number).Base == o.epoch.Base {
 		o.uncounted = append(o.uncounted, certificate.Signers)
 	}
 }

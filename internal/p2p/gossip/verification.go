@@ -98,7 +98,9 @@ func (g *Gossip) runQueue(queue *verificationQueue) {
 
 func (g *Gossip) finishJob(queue *verificationQueue, job *verificationJob, result outcome) {
 	g.countJob(job, -1)
-	if result.invalidErr != nil && job.sender != g.options.Self {
+	// A record of an epoch that this node lacks is offered again, and pulled once the node has caught up.
+	isUndecided := errors.Is(result.invalidErr, protocol.ErrUnknownEpoch)
+	if result.invalidErr != nil && !isUndecided && job.sender != g.options.Self {
 		g.peers[job.sender].mutedUntil = g.options.Loop.Now().Add(muteDuration)
 		g.options.Logger.Warn("peer sent an invalid accusation", "peer", job.sender, "error", result.invalidErr)
 	}

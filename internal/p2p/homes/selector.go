@@ -36,7 +36,7 @@ type Options struct {
 // Selector maintains a host's ranking of the producers.
 type Selector struct {
 	Options
-	// epoch is that of the block after the host's head.
+	// epoch is the Base of that of the block after the host's head.
 	epoch                   *membership.Epoch
 	defaultRanking, ranking Ranking
 	// estimates is indexed by producer. demoted holds at most the count of producers that may fail, the latest last.
@@ -135,7 +135,7 @@ func (s *Selector) HandleHead(certificate *protocol.Certificate) {
 	if !slices.Contains(s.certificateHashes, certificate.Hash()) {
 		s.ReportMiss(s.GetHome(), certificate.Header.Height)
 	}
-	if epoch := s.Directory.GetChildEpoch(&certificate.Header); epoch != s.epoch {
+	if epoch := s.Directory.GetChildEpoch(&certificate.Header).Base; epoch != s.epoch {
 		s.setEpoch(epoch)
 	}
 }

@@ -19,7 +19,7 @@ type Subscription struct {
 type Table struct {
 	directory *membership.Directory
 	network   wire.Network
-	// subscriptions holds a slice that is indexed by host for each epoch in use.
+	// subscriptions holds a slice that is indexed by host for each membership.Epoch.Base in use.
 	subscriptions map[*membership.Epoch][]Subscription
 }
 
@@ -29,7 +29,7 @@ func NewTable(directory *membership.Directory, network wire.Network) *Table {
 }
 
 func (t *Table) getSubscriptions(epoch *membership.Epoch) []Subscription {
-	if t.subscriptions[epoch] == nil {
+	if epoch = epoch.Base; t.subscriptions[epoch] == nil {
 		t.subscriptions[epoch] = make([]Subscription, len(epoch.Hosts))
 		for host := range epoch.Hosts {
 			t.subscriptions[epoch][host].Ranking = NewDefaultRanking(host, len(epoch.Producers))

@@ -80,7 +80,7 @@ func (c *Clock) extrapolateTime(r reading) int64 {
 // ObserveFinal takes a new final head. An old timestamp does not lower the reference time, but the own clock does, so
 // that the error of the monotonic clock does not accumulate.
 func (c *Clock) ObserveFinal(head *protocol.Header) {
-	if epoch := c.Directory.GetChildEpoch(head); epoch != c.epoch {
+	if epoch := c.Directory.GetChildEpoch(head); c.epoch == nil || epoch.Base != c.epoch.Base {
 		c.startQueries(epoch)
 	}
 	c.final = reading{max(int64(min(head.TimestampMS, maxUnixMS)), min(c.extrapolateTime(c.final), c.readOwnTime())), c.Loop.Elapsed()}

@@ -120,7 +120,7 @@ func (s *Store) GetListSet(header, parent *protocol.Header) (set, required proto
 	number, resolving := parent.Number+1, slices.Concat(s.FindListSet(header.ResolvedListsHash), s.FindListSet(parent.ResolvedListsHash))
 	for _, list := range s.GetLists() {
 		switch {
-		case !s.Chain.GetEpoch(number).IsListAllowed(list.Proposal.Slot, number) || !s.IsHonored(&list.Proposal):
+		case !s.Chain.IsListAllowed(list.Proposal.Slot, number) || !s.IsHonored(&list.Proposal):
 		case s.isRequired[requirement{number, list.Hash}]:
 			required = append(required, list.Hash)
 		case !s.isNew[list.Hash] && s.GetResolvedNumber(list.Hash) == 0 && !slices.Contains(resolving, list.Hash):

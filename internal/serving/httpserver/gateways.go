@@ -40,6 +40,9 @@ func (s *Server) answerGateway(_ http.ResponseWriter, request *http.Request) (re
 		time.AfterFunc(max(min(syncPauseFactor*duration, maxSyncPause), sendTime-duration), s.syncs.release)
 	}()
 	answer, err := gossip.AnswerGateway(s.options.Records, message)
+	if answer == nil && err == nil {
+		answer, err = s.options.Records.Epochs.AnswerRequest(message)
+	}
 	if answer == nil && err == nil && s.options.AnswerGateway != nil {
 		answer, err = s.options.AnswerGateway(message)
 	}

@@ -167,7 +167,7 @@ func (b *batch) sendRequest(ctx context.Context) time.Duration {
 // getWaitTimeout returns the server's wait. The first covers the usual time to a receipt and one more block.
 // After it the transfers go to another producer, with twice the wait.
 func (b *batch) getWaitTimeout() time.Duration {
-	first := b.receiptTimer.GetDelay() + b.Chain.BlockInterval() + b.answerTimer.GetDelay()
+	first := b.receiptTimer.GetDelay() + b.Chain.GetLatestEpoch().BlockInterval() + b.answerTimer.GetDelay()
 	b.waitTimeout = min(max(first, min(2*b.waitTimeout, maxRepeatedWait)), 30*time.Second)
 	return b.waitTimeout
 }
@@ -251,7 +251,7 @@ func (b *batch) applyResults(ctx context.Context, list *api.TransactionList) err
 			ids = append(ids, b.transfers[index].id)
 		}
 	}
-	verified, err := b.verifier.VerifySubmission(ids, list)
+	verified, err := b.verifier.ForEndpoint(ctx, b.producer.endpoint).VerifySubmission(ids, list)
 	if err != nil {
 		return err
 	}

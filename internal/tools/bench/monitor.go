@@ -79,7 +79,7 @@ func (r *runner) verifyLatestCertificate(ctx context.Context, endpoint *client.E
 	defer cancel()
 	answer, err := endpoint.GetLatestCertificate(ctx)
 	if err == nil {
-		_, err = r.verifier.VerifyCertificate(answer.Certificate)
+		_, err = r.verifier.ForEndpoint(ctx, endpoint).VerifyCertificate(answer.Certificate)
 	}
 	r.recorder.recordWrongAnswer(err)
 	return err

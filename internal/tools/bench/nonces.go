@@ -123,7 +123,7 @@ func (r *runner) readAccount(ctx context.Context, endpoint *client.Endpoint, add
 	if err != nil {
 		return nil, err
 	}
-	account, err := r.verifier.VerifyAccount(address, answer)
+	account, err := r.verifier.ForEndpoint(ctx, endpoint).VerifyAccount(address, answer)
 	if err != nil {
 		return nil, err
 	}

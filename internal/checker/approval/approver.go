@@ -1,0 +1,86 @@
+// Package approval is a host's part in ending an epoch: it signs the updates that it has checked and synced.
+package approval
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// connectedPeriodCount is the count of grace periods in which a host learns the notices that other hosts hold.
+const connectedPeriodCount = 2
+
+// Options are an Approver's dependencies.
+type Options struct {
+	*environment.Environment
+	Epochs *epochs.Follower
+	// SignApproval signs an epoch hash for all of the host's checkers, unless the host has stopped signing.
+	SignApproval func(epochHash protocol.Hash, done func(protocol.Signature))
+}
+
+// Approver answers producers' updates. Its methods run on the loop.
+type Approver struct {
+	Options
+	// isolatedTime is the last value of Loop.Elapsed at which the host had no connection to another host, or started.
+	isolatedTime time.Duration
+	// answers holds the signature of each producer's latest approved update.
+	answers       map[wire.Peer]*wire.UpdateSignature
+	approvalCount prometheus.Counter
+}
+
+// New returns the approver of a host that has just started.
+func New(options Options) *Approver {
+	return &Approver{
+		Options: options, isolatedTime: options.Loop.Elapsed(), answers: map[wire.Peer]*wire.UpdateSignature{},
+		approvalCount: options.NewCounter("approved_updates", "Updates of the bond table that this host has signed."),
+	}
+}
+
+// Tick follows whether the host can hear other hosts. A leaf hears them through any uplink.
+func (a *Approver) Tick() {
+	peers := a.Hosts
+	if a.Overlay.IsLeaf(a.Self) {
+		peers = a.Overlay.GetUplinks(a.Self)[:]
+	}
+	isOnlyMeshHost := !slices.ContainsFunc(peers, func(peer wire.Peer) bool { return peer != a.Self && !a.Overlay.IsLeaf(peer) })
+	if !isOnlyMeshHost && !slices.ContainsFunc(peers, a.Network.IsConnected) {
+		a.isolatedTime = a.Loop.Elapsed()
+	}
+}
+
+// HandleProposal checks the update of sender, and approves it if every condition holds. Approvals never conflict, so a
+// recovering host signs too. A valid update that it does not approve still spares it a download of the bond table.
+func (a *Approver) HandleProposal(sender wire.Peer, update *protocol.Update) {
+	configuration := a.Chain.GetLatestEpoch().Configuration
+	if configuration == nil {
+		return
+	}
+	// The clock is read on arrival, so that the duration of the check does not count.
+	gracePeriod := configuration.GetGracePeriod()
+	isTimely := a.Loop.Now().Sub(time.UnixMilli(int64(update.TimestampMS))).Abs() <= gracePeriod
+	isInformed := a.Loop.Elapsed() >= a.isolatedTime+connectedPeriodCount*gracePeriod
+	a.Epochs.CheckUpdate(sender, update, func(hash protocol.Hash) {
+		if answer := a.answers[sender]; answer != nil && answer.EpochHash == hash {
+			a.SendAnswer(answer, sender)
+		} else if isTimely && isInformed && !changesMembers(update) {
+			a.SignApproval(hash, func(signature protocol.Signature) {
+				a.answers[sender] = &wire.UpdateSignature{EpochHash: hash, Signature: signature}
+				a.SendAnswer(a.answers[sender], sender)
+				a.approvalCount.Inc()
+			})
+		}
+	})
+}
+
+// changesMembers reports whether update needs notices, which nodes do not exchange yet. None backs an exit, a heartbeat,
+// evidence or a configuration, and a suspected bond could not send its heartbeat.
+func changesMembers(update *protocol.Update) bool {
+	isSet := func(bits byte) bool { return bits != 0 }
+	return update.Configuration != nil || slices.ContainsFunc(slices.Concat(update.Exiting, update.Alive, update.Guilty, update.Suspected), isSet)
+}
