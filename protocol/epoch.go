@@ -32,6 +32,9 @@ type Epoch struct {
 	payouts Payouts
 	// firstState is set only in epoch 1. Later bond tables would take megabytes for each epoch of the chain's life.
 	firstState *EpochState
+	// migration and inheritedBonds are those of the Genesis from which epoch 1 came.
+	migration      *Migration
+	inheritedBonds *BondTable
 }
 
 // GetChainID returns the ID of the epoch's chain.

@@ -19,6 +19,8 @@ type Genesis struct {
 	PossessionProofs []byte `json:"possession_proofs"`
 	// PredecessorCertificate is the encoded certificate of Spec.Predecessor's block, for a successor genesis.
 	PredecessorCertificate []byte `json:"predecessor_certificate,omitempty"`
+	// InheritedBonds is nil unless the predecessor had version 3. Epoch 1 appends them to the founders' bonds.
+	InheritedBonds *BondTable `json:"inherited_bonds,omitempty"`
 	// Migration is nil unless a chain of version 1 or 2 has moved to version 3. The genesis hash does not cover it.
 	Migration *Migration `json:"migration,omitempty"`
 }
@@ -51,16 +53,20 @@ func (g *Genesis) Open() (*Chain, error) {
 	case err != nil || g.Migration == nil && g.Spec.Epochs == nil:
 		return chain, err
 	case g.Migration == nil:
-		state, err = computeGenesisState(chain)
+		state, err = computeGenesisState(chain, g.InheritedBonds)
 	case g.Spec.Epochs != nil:
 		err = newInvalidError("a genesis of version 3 has no migration")
 	default:
 		state, err = VerifyMigration(chain, g.Migration)
 	}
+	if err == nil {
+		chain, err = ApplyEpochState(chain, state)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return ApplyEpochState(chain, state)
+	chain.GetLatestEpoch().migration, chain.GetLatestEpoch().inheritedBonds = g.Migration, g.InheritedBonds
+	return chain, nil
 }
 
 func (g *Genesis) openGenesisEpoch() (*Chain, error) {
@@ -76,6 +82,9 @@ func (g *Genesis) openGenesisEpoch() (*Chain, error) {
 	}
 	if HashHosts(g.Hosts) != g.Spec.HostsHash || checkerCount != uint64(g.Spec.CheckerCount) {
 		return nil, newInvalidError("hosts with %d checkers do not match hosts_hash or checker_count %d", checkerCount, g.Spec.CheckerCount)
+	}
+	if g.InheritedBonds == nil && g.Spec.InheritedBondsHash != (Hash{}) || g.InheritedBonds != nil && g.InheritedBonds.Hash() != g.Spec.InheritedBondsHash {
+		return nil, newInvalidError("inherited_bonds does not match inherited_bonds_hash %s", g.Spec.InheritedBondsHash)
 	}
 	return g.Light().open(g.Hosts)
 }

@@ -43,6 +43,22 @@ func (m *Migration) MarshalText() ([]byte, error) { return marshalBase64(m), nil
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (m *Migration) UnmarshalText(text []byte) error { return unmarshalBase64(text, m) }
 
+// GetMigration returns the Migration of the genesis file from which the chain was opened, or nil.
+func (c *Chain) GetMigration() *Migration {
+	if epochs := c.ListEpochs(); len(epochs) > 1 {
+		return epochs[1].migration
+	}
+	return nil
+}
+
+// GetInheritedBonds returns the InheritedBonds of the genesis file from which the chain was opened, or nil.
+func (c *Chain) GetInheritedBonds() *BondTable {
+	if epochs := c.ListEpochs(); len(epochs) > 1 {
+		return epochs[1].inheritedBonds
+	}
+	return nil
+}
+
 // VerifyMigration checks that no block above migration.Last can become final before version 3, and returns epoch 1.
 // chain has only its genesis epoch.
 func VerifyMigration(chain *Chain, migration *Migration) (*EpochState, error) {
@@ -93,9 +109,9 @@ func ComputeFirstEpoch(chain *Chain, last *Certificate, signed *SignedConfigurat
 }
 
 // computeGenesisState returns epoch 1 of a chain whose Spec has version 3.
-func computeGenesisState(chain *Chain) (*EpochState, error) {
+func computeGenesisState(chain *Chain, inherited *BondTable) (*EpochState, error) {
 	state := &EpochState{Table: chain.GetGenesisEpoch().newFounderTable()}
-	if inherited := chain.InheritedBonds; inherited != nil {
+	if inherited != nil {
 		for index, bond := range inherited.Bonds {
 			if bond != (Bond{ID: firstInheritedID + uint64(index), OwnerKey: bond.OwnerKey, Balance: bond.Balance, Status: BondClosed, StatusEpoch: 1}) {
 				return nil, newInvalidError("inherited bond %d is not a closed bond of epoch 1 with ID 2^63 + %d and without keys", index, index)
@@ -111,7 +127,7 @@ func computeGenesisState(chain *Chain) (*EpochState, error) {
 	return state, nil
 }
 
-// InheritBonds returns Spec.InheritedBonds for a predecessor whose last block has table, and the deposits in queued.
+// InheritBonds returns Genesis.InheritedBonds for a predecessor whose last block has table, and the deposits in queued.
 func InheritBonds(table *BondTable, queued []Transfer) *BondTable {
 	inherited := &BondTable{ForfeitedTotal: table.ForfeitedTotal, DepositCount: table.DepositCount + uint64(len(queued))}
 	addBond := func(owner PublicKey, balance uint64) {

@@ -1,7 +1,5 @@
 package protocol
 
-import "cmp"
-
 const maxNameSize = 64
 
 // Producer is a producer's public identity.
@@ -66,8 +64,8 @@ type Spec struct {
 	Predecessor Predecessor `json:"predecessor,omitzero"`
 	// Epochs is nil in a spec of version 1 or 2.
 	Epochs *EpochSettings `json:"epochs,omitempty"`
-	// InheritedBonds is the BondTable that a successor of version 3 appends to its first epoch's. It may be nil if it is empty.
-	InheritedBonds *BondTable `json:"inherited_bonds,omitempty"`
+	// InheritedBondsHash is the hash of Genesis.InheritedBonds, or zero without them.
+	InheritedBondsHash Hash `json:"inherited_bonds_hash,omitzero"`
 }
 
 // GetVersion returns the version of the rules of number 1.
@@ -109,17 +107,15 @@ func (s *Spec) transcode(c *codec) {
 	}
 }
 
-// transcodeFirstEpoch transcodes configuration 0, and a successor's inherited bonds.
+// transcodeFirstEpoch transcodes configuration 0, and the hash of a successor's inherited bonds.
 func (s *Spec) transcodeFirstEpoch(c *codec) {
-	configuration, table := &Configuration{}, cmp.Or(s.InheritedBonds, &BondTable{})
+	configuration := &Configuration{}
 	if !c.isDecoding {
 		configuration = s.NewFirstConfiguration(s.Epochs)
 	}
 	configuration.transcode(c)
 	if s.Predecessor != (Predecessor{}) {
-		if table.transcode(c); c.isDecoding {
-			s.InheritedBonds = table
-		}
+		s.InheritedBondsHash.transcode(c)
 	}
 	if c.isDecoding {
 		if s.Epochs = configuration.GetEpochSettings(); s.NewFirstConfiguration(s.Epochs).Hash() != configuration.Hash() {
@@ -144,8 +140,8 @@ func (s *Spec) Validate() error {
 	if err := checkName(s.Name); err != nil {
 		return err
 	}
-	if s.InheritedBonds != nil && (s.Epochs == nil || s.Predecessor == Predecessor{}) {
-		return newInvalidError("only a successor of version 3 has inherited_bonds")
+	if s.InheritedBondsHash != (Hash{}) && (s.Epochs == nil || s.Predecessor == Predecessor{}) {
+		return newInvalidError("only a successor of version 3 has inherited_bonds_hash")
 	}
 	if s.Epochs == nil {
 		return s.Parameters.Validate()

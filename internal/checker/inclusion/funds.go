@@ -32,7 +32,7 @@ func newFundsVerifier(chain *protocol.Chain, tracker *finality.Tracker) *fundsVe
 }
 
 // verifyFunds checks the candidate's funds proof, if it has one, and removes a valid one that does not cover the
-// transfer.
+// transfer. It removes one outside the two latest epochs unverified, because an older pool must first be rebuilt.
 func (v *fundsVerifier) verifyFunds(candidate *wire.ListCandidate) error {
 	certificate, proof, transfer := candidate.FundsCertificate, candidate.FundsProof, &candidate.Transfer
 	candidate.FundsCertificate, candidate.FundsProof = nil, nil
@@ -45,11 +45,16 @@ func (v *fundsVerifier) verifyFunds(candidate *wire.ListCandidate) error {
 	if proof.Address != transfer.Sender.Address() {
 		return fmt.Errorf("the funds proof is of account %s, the sender is %s", proof.Address, transfer.Sender.Address())
 	}
+	if v.chain.GetEpoch(certificate.Header.Number).Index+1 < v.chain.GetLatestEpoch().Index {
+		return nil
+	}
 	account, err := v.chain.VerifyAccountProof(&certificate.Header, proof)
 	if err != nil {
 		return err
 	}
-	if certificate, err = v.resolveCertificate(certificate); err != nil {
+	if certificate, err = v.resolveCertificate(certificate); errors.Is(err, protocol.ErrUnknownEpoch) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if account.Balance >= transfer.Amount+transfer.Fee && transfer.Nonce >= account.Nonce && transfer.Nonce-account.Nonce <= maxFundedNonceGap {

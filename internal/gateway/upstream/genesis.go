@@ -84,10 +84,13 @@ func compareGeneses(ctx context.Context, urls []string, httpClient *http.Client,
 	return merged, errs
 }
 
-// mergeGeneses returns next with the proofs of possession of either, and with the more frequent predecessor certificate. merged may be nil.
+// mergeGeneses returns next with the proofs of possession and the migration of either, and with the more frequent predecessor certificate. merged may be nil.
 func mergeGeneses(merged, next *protocol.Genesis, certificateCounts map[string]int) *protocol.Genesis {
 	if merged == nil {
 		return next
+	}
+	if next.Migration == nil {
+		next.Migration = merged.Migration
 	}
 	if len(next.PossessionProofs) == 0 {
 		next.PossessionProofs = merged.PossessionProofs

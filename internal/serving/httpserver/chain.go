@@ -45,10 +45,11 @@ func (s *Server) getGenesis(_ http.ResponseWriter, request *http.Request) (respo
 }
 
 // encodeGenesisJSON returns the genesis file.
-func encodeGenesisJSON(light *protocol.LightGenesis, hosts []protocol.Host, possessionProofs []byte) []byte {
+func encodeGenesisJSON(light *protocol.LightGenesis, chain *protocol.Chain, possessionProofs []byte) []byte {
 	data, _ := json.Marshal(&protocol.Genesis{ // Encoding cannot fail.
-		Version: protocol.Version, Spec: light.Spec, Hosts: hosts, CheckerKeys: light.CheckerKeys,
+		Version: protocol.Version, Spec: light.Spec, Hosts: chain.GetGenesisEpoch().Hosts, CheckerKeys: light.CheckerKeys,
 		PossessionProofs: possessionProofs, PredecessorCertificate: light.PredecessorCertificate,
+		InheritedBonds: chain.GetInheritedBonds(), Migration: chain.GetMigration(),
 	})
 	return data
 }

@@ -123,7 +123,7 @@ func New(options Options) (*Server, error) {
 		responseMemory:   newFairSemaphore(responseMemorySize),
 		encodeGenesis:    sync.OnceValue(func() []byte { return protocol.Encode(options.Genesis) }),
 		encodeGenesisJSON: sync.OnceValue(func() []byte {
-			return encodeGenesisJSON(options.Genesis, options.Chain.GetGenesisEpoch().Hosts, options.PossessionProofs)
+			return encodeGenesisJSON(options.Genesis, options.Chain, options.PossessionProofs)
 		}),
 		encodeAddressBook: sync.OnceValues(func() (response, error) { return newJSONResponse(http.StatusOK, options.AddressBook) }),
 		stopping:          make(chan struct{}),

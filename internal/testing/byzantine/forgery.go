@@ -27,10 +27,8 @@ const TheftAccount = 6
 // Forgeries holds every forgery. The last has an effect only in a block with listed transfers.
 var Forgeries = []Forgery{
 	{Name: "minted-money", Kind: protocol.FraudStateRoot, editTransfers: func(f *forgedBlock) {
-		f.replaceLastTransaction(func(transfer *protocol.Transfer, sender, recipient *trie.Slot) protocol.Result {
-			result := protocol.ApplyTransfer(transfer, f.input.Number, sender, recipient)
-			recipient.Balance, recipient.Exists = recipient.Balance+protocol.TestAccountBalance, true
-			return result
+		f.replaceLastTransaction(func(last *lastTransaction) {
+			last.recipient.Balance, last.recipient.Exists = last.recipient.Balance+protocol.TestAccountBalance, true
 		})
 	}},
 	{Name: "forged-signature", Kind: protocol.FraudTransfer, editTransfers: func(f *forgedBlock) {
@@ -42,10 +40,12 @@ var Forgeries = []Forgery{
 			return listed, slices.Concat(pending, pending[:min(1, len(pending))])
 		},
 		editTransfers: func(f *forgedBlock) {
-			f.replaceLastTransaction(func(transfer *protocol.Transfer, sender, recipient *trie.Slot) protocol.Result {
-				sender.Balance -= transfer.Amount + transfer.Fee
-				recipient.Balance += transfer.Amount
-				return protocol.ResultExecuted
+			f.replaceLastTransaction(func(last *lastTransaction) {
+				if *last.result != protocol.ResultExecuted {
+					last.sender.Balance -= last.Amount + last.Fee
+					last.recipient.Balance += last.Amount
+					*last.result = protocol.ResultExecuted
+				}
 			})
 		},
 	},
@@ -58,14 +58,17 @@ var Forgeries = []Forgery{
 	{Name: "broken-root-join", Kind: protocol.FraudMultiproof, editTransfers: (*forgedBlock).restartFromParent},
 	{Name: "broken-index-join", Kind: protocol.FraudJoin, editTransfers: func(f *forgedBlock) {
 		f.editMiddlePayload(func(payload *protocol.Payload) {
+			payload.PaidFees = protocol.SlicePaidFees(payload.PaidFees, 1, len(payload.Results))
 			payload.Transfers, payload.Results = payload.Transfers[1:], payload.Results[1:]
 		})
 	}},
 	{Name: "false-failure", Kind: protocol.FraudResult, editTransfers: func(f *forgedBlock) {
-		f.replaceLastTransaction(func(transfer *protocol.Transfer, sender, _ *trie.Slot) protocol.Result {
-			sender.Nonce++
-			sender.Balance -= transfer.Fee
-			return protocol.ResultFailed
+		f.replaceLastTransaction(func(last *lastTransaction) {
+			if *last.result == protocol.ResultExecuted {
+				last.sender.Balance += last.Amount
+				last.recipient.Balance -= last.Amount
+			}
+			*last.result = protocol.ResultFailed
 		})
 	}},
 	{Name: "bad-multiproof", Kind: protocol.FraudMultiproof, editTransfers: func(f *forgedBlock) {
@@ -79,6 +82,20 @@ var Forgeries = []Forgery{
 	}},
 	{Name: "omitted-listed-transfer", Kind: protocol.FraudListed, editSelection: func(_ *protocol.Chain, listed, pending []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
 		return listed[:max(0, len(listed)-1)], pending
+	}},
+}
+
+// MoneyForgeries break the rules that version 3 adds.
+var MoneyForgeries = []Forgery{
+	{Name: "unlisted-payout", Kind: protocol.FraudTransfer, editSelection: func(chain *protocol.Chain, listed, pending []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
+		payout := protocol.Payouts{{Recipient: protocol.Address{1}, Amount: 1}}.ListTransfers(1)[0]
+		return listed, append(slices.Clone(pending), mempool.NewEntry(chain.ID, payout))
+	}},
+	{Name: "unsigned-sponsor", Kind: protocol.FraudTransfer, editSelection: func(chain *protocol.Chain, listed, _ []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
+		transfer := protocol.Transfer{Amount: 1, Fee: 1 + chain.GetLatestEpoch().MinFee, Expiry: math.MaxUint64}
+		transfer.SetSponsor(protocol.DeriveTestAccountKey(1).PublicKey())
+		transfer.Sign(chain.ID, protocol.DeriveTestAccountKey(TheftAccount))
+		return listed, []*mempool.Entry{mempool.NewEntry(chain.ID, transfer)}
 	}},
 }
 
@@ -172,30 +189,35 @@ func (f *forgedBlock) editMiddlePayload(edit func(*protocol.Payload)) {
 	f.setPayloadBytes(bucket, payload.Encode())
 }
 
-// replaceLastTransaction executes the block's last transfer with apply, and commits to the outcome.
-func (f *forgedBlock) replaceLastTransaction(apply func(transfer *protocol.Transfer, sender, recipient *trie.Slot) protocol.Result) {
+// replaceLastTransaction lets edit change the outcome of the block's last transfer, and commits to the new one.
+func (f *forgedBlock) replaceLastTransaction(edit func(last *lastTransaction)) {
 	bucket, startRoot := f.getLastBucket(), f.input.Parent.StateRoot
 	if bucket > 0 {
 		startRoot = f.Descriptors[bucket-1].StateRoot
 	}
 	payload := f.decodePayload(bucket)
-	touched, last := protocol.GetTouchedKeys(payload.Transfers), len(payload.Transfers)-1
-	accounts, err := trie.OpenMultiproof(startRoot, touched.Keys, payload.Multiproof)
+	plan, index := f.input.Epoch.NewExecutionPlan(payload.Transfers), len(payload.Transfers)-1
+	accounts, err := trie.OpenMultiproof(startRoot, plan.Keys, payload.Multiproof)
 	if err != nil {
 		panic(err)
 	}
-	for index := range payload.Transfers {
-		sender, recipient := &accounts.Slots[touched.SenderIndexes[index]], &accounts.Slots[touched.RecipientIndexes[index]]
-		if index < last {
-			protocol.ApplyTransfer(&payload.Transfers[index], f.input.Number, sender, recipient)
-		} else {
-			payload.Results[last] = apply(&payload.Transfers[last], sender, recipient)
-		}
+	plan.Execute(accounts.Slots, f.input.Number)
+	if payload.PaidFees == nil && f.input.Epoch.Configuration != nil {
+		payload.PaidFees = make([]uint64, len(payload.Transfers))
 	}
-	f.Results[len(f.Results)-1] = payload.Results[last]
+	edit(&lastTransaction{&payload.Transfers[index], &payload.Results[index], &accounts.Slots[plan.SenderIndexes[index]], &accounts.Slots[plan.RecipientIndexes[index]]})
+	f.Results[len(f.Results)-1] = payload.Results[index]
+	f.PaidFees = protocol.AppendPaidFees(protocol.SlicePaidFees(f.PaidFees, 0, len(f.Results)-index-1), len(f.Results)-index-1, payload.PaidFees, index+1)
 	f.Descriptors[bucket].StateRoot = accounts.ComputeRoot()
-	f.Descriptors[bucket].ResultRoot = protocol.NewResultTree(f.input.IDs[len(f.input.IDs)-last-1:], payload.Results).Root()
+	f.Descriptors[bucket].ResultRoot = protocol.NewResultTreeWithFees(f.input.IDs[len(f.input.IDs)-index-1:], payload.Results, payload.PaidFees).Root()
 	f.setPayloadBytes(bucket, payload.Encode())
+}
+
+// lastTransaction points to the parts of a block's last transaction. The accounts are those after its honest execution.
+type lastTransaction struct {
+	*protocol.Transfer
+	result            *protocol.Result
+	sender, recipient *trie.Slot
 }
 
 // restartFromParent executes the last bucket on the parent's state, which undoes every other bucket.

@@ -227,7 +227,7 @@ func (a *adversary) seal(target *position, named *protocol.Certificate, skipCoun
 	}
 	sealed.child = &position{parent: sealed.block, accounts: maps.Clone(target.accounts)}
 	for index := range input.Transfers {
-		applyTransfer(sealed.child.accounts, &input.Transfers[index], number)
+		a.applyTransfer(sealed.child.accounts, &input.Transfers[index], number)
 	}
 	a.scheduleEarlyChild(sealed)
 	if a.censors {
@@ -251,10 +251,13 @@ func (a *adversary) newEntries(transfers []protocol.Transfer) (entries []*mempoo
 func (a *adversary) selectPending(target *position, listed []protocol.Transfer) (pending []protocol.Transfer) {
 	accounts, number := maps.Clone(target.accounts), target.parent.getHeader().Number+1
 	for index := range listed {
-		applyTransfer(accounts, &listed[index], number)
+		a.applyTransfer(accounts, &listed[index], number)
 	}
 	for _, transfer := range a.workload.transfers {
-		if !a.censors && !a.isHealed && len(pending) < 3 && a.drawChance(0.5) && applyTransfer(accounts, &transfer, number) != protocol.ResultSkipped {
+		if a.censors || a.isHealed || len(pending) >= 3 || !a.drawChance(0.5) {
+			continue
+		}
+		if result, _ := a.applyTransfer(accounts, &transfer, number); result != protocol.ResultSkipped {
 			pending = append(pending, transfer)
 		}
 	}

@@ -15,6 +15,9 @@ func (s *simulation) drawForgery(probability float64) *byzantine.Forgery {
 	if !s.drawChance(probability) {
 		return nil
 	}
+	if s.chain.Epochs != nil && s.drawChance(0.3) {
+		return &byzantine.MoneyForgeries[s.random.IntN(len(byzantine.MoneyForgeries))]
+	}
 	return &byzantine.Forgeries[s.random.IntN(len(byzantine.Forgeries))]
 }
 

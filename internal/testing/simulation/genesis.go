@@ -3,11 +3,13 @@ package simulation
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/bls"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
@@ -20,6 +22,8 @@ const (
 	listProbeAccount     = 7
 	accountCount         = 8
 	genesisBalance       = 1000
+	bondAmount           = 50
+	maxCheckerCount      = 512
 	maxNodeCount         = 32
 )
 
@@ -44,7 +48,7 @@ func newGenesisAccounts() testchain.Accounts {
 }
 
 // newChain returns a chain whose ID, and therefore whose list authors, depend on seed.
-func newChain(seed uint64, s *scenario, scheme protocol.Scheme) *protocol.Chain {
+func newChain(seed uint64, s *scenario, scheme protocol.Scheme, epochDuration time.Duration) *protocol.Chain {
 	accounts := newGenesisAccounts()
 	spec := protocol.Spec{
 		Name: fmt.Sprint("seed-", seed), IsTestNetwork: true, Parameters: s.Parameters, TimestampMS: uint64(looptest.Epoch.UnixMilli()),
@@ -58,8 +62,35 @@ func newChain(seed uint64, s *scenario, scheme protocol.Scheme) *protocol.Chain 
 		hosts = append(hosts, protocol.Host{Name: fmt.Sprint("host-", index), NodeKey: getNodeKeys()[s.ProducerCount+index].PublicKey(), CheckerCount: count})
 	}
 	spec.HostsHash = protocol.HashHosts(hosts)
+	if epochDuration > 0 {
+		return openVersion3Chain(spec, hosts, epochDuration).WrapSchemes(func(protocol.Scheme) protocol.Scheme { return scheme })
+	}
 	assertSuccess(spec.Validate())
 	return protocol.NewChain(spec, hosts, scheme)
+}
+
+// getPointKeys returns distinct BLS keys, which bond tables need. No signature of a simulation uses them.
+var getPointKeys = sync.OnceValue(func() (keys []protocol.BLSKey) {
+	for index := range maxCheckerCount {
+		keys = append(keys, bls.DeriveSecretKey([32]byte{byte(index), byte(index >> 8)}).PublicKey().Bytes())
+	}
+	return keys
+})
+
+func openVersion3Chain(spec protocol.Spec, hosts []protocol.Host, epochDuration time.Duration) *protocol.Chain {
+	genesis, keys := &protocol.Genesis{Hosts: hosts}, getPointKeys()
+	for _, key := range keys[:spec.CheckerCount] {
+		genesis.CheckerKeys = append(genesis.CheckerKeys, key[:]...)
+	}
+	for index := range spec.Producers {
+		spec.Producers[index].SealShareKey = keys[index]
+	}
+	spec.RegistryHash, spec.SealKey = protocol.HashRegistry(genesis.CheckerKeys), keys[0]
+	spec.Epochs = testchain.NewEpochSettings(&spec, epochDuration)
+	spec.Epochs.BondAmount, genesis.Spec = bondAmount, spec
+	chain, err := genesis.Open()
+	assertSuccess(err)
+	return chain
 }
 
 // assertSuccess panics on an error that only a fault of the simulator can cause.

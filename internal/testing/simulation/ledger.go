@@ -24,22 +24,75 @@ type bucketFault struct {
 
 func (f *bucketFault) Error() string { return fmt.Sprintf("bucket %d: %s", f.bucket, f.reason) }
 
+// moneyMutation names a wrong rule of execution in version 3. A run must notice that the nodes disagree with it.
+type moneyMutation string
+
+const (
+	mutationBurnedFees      moneyMutation = "fees are burned"
+	mutationSenderPays      moneyMutation = "the sender pays a sponsored fee"
+	mutationWholeFee        moneyMutation = "a failed transfer reports its whole fee"
+	mutationAnyDeposit      moneyMutation = "a deposit may have any amount"
+	mutationOpenTreasury    moneyMutation = "any transfer may pay the treasury"
+	mutationMissingPosition moneyMutation = "a deposit gets no position"
+)
+
+var treasuryKey = protocol.GetTreasuryAddress().TrieKey()
+
+// listAccountKeys returns the sender, the recipient and, in version 3, the treasury and any sponsor or deposit marker.
+func (s *simulation) listAccountKeys(transfer *protocol.Transfer) []trie.Key {
+	keys := []trie.Key{transfer.Sender.Address().TrieKey(), transfer.Recipient.TrieKey()}
+	if s.chain.Epochs != nil {
+		keys = append(keys, treasuryKey)
+	}
+	if sponsor, isSponsored := transfer.GetSponsor(); isSponsored {
+		keys = append(keys, sponsor.Address().TrieKey())
+	} else if transfer.Kind() == protocol.KindDeposit {
+		keys = append(keys, protocol.GetDepositMarker(transfer.ComputeID(s.chain.ID)).TrieKey())
+	}
+	return keys
+}
+
 // applyTransfer executes transfer in the block with the given number. Simulated balances cannot overflow.
-func applyTransfer(accounts testchain.Accounts, transfer *protocol.Transfer, number uint64) protocol.Result {
-	senderKey, recipientKey := transfer.Sender.Address().TrieKey(), transfer.Recipient.TrieKey()
-	sender, exists := accounts[senderKey]
-	if !exists || sender.Nonce != transfer.Nonce || number > transfer.Expiry {
-		return protocol.ResultSkipped
+func (s *simulation) applyTransfer(accounts testchain.Accounts, transfer *protocol.Transfer, number uint64) (_ protocol.Result, paidFee uint64) {
+	keys, kind, isVersion3 := s.listAccountKeys(transfer), transfer.Kind(), s.chain.Epochs != nil
+	addToBalance := func(key trie.Key, delta uint64) {
+		if delta != 0 {
+			accounts[key] = trie.Account{Nonce: accounts[key].Nonce, Balance: accounts[key].Balance + delta}
+		}
 	}
-	if sender.Balance < transfer.Amount+transfer.Fee {
-		accounts[senderKey] = trie.Account{Nonce: sender.Nonce + 1, Balance: sender.Balance - min(sender.Balance, transfer.Fee)}
-		return protocol.ResultFailed
+	sender, exists := accounts[keys[0]]
+	if kind != protocol.KindPayout {
+		if !exists || sender.Nonce != transfer.Nonce || number > transfer.Expiry {
+			return protocol.ResultSkipped, 0
+		}
+		accounts[keys[0]] = trie.Account{Nonce: sender.Nonce + 1, Balance: sender.Balance}
 	}
-	accounts[senderKey] = trie.Account{Nonce: sender.Nonce + 1, Balance: sender.Balance - transfer.Amount - transfer.Fee}
-	recipient := accounts[recipientKey]
-	recipient.Balance += transfer.Amount
-	accounts[recipientKey] = recipient
-	return protocol.ResultExecuted
+	payerKey := keys[0]
+	if kind == protocol.KindSponsored && s.moneyMutation != mutationSenderPays {
+		payerKey = keys[3]
+	}
+	paidFee = min(transfer.Fee, accounts[payerKey].Balance)
+	if addToBalance(payerKey, -paidFee); isVersion3 && s.moneyMutation != mutationBurnedFees {
+		addToBalance(treasuryKey, paidFee)
+	}
+	isAllowed := !isVersion3 || keys[1] != treasuryKey || s.moneyMutation == mutationOpenTreasury
+	if kind == protocol.KindDeposit {
+		isAllowed = keys[1] == treasuryKey && (transfer.Amount == bondAmount || s.moneyMutation == mutationAnyDeposit)
+	}
+	if paidFee < transfer.Fee || accounts[keys[0]].Balance < transfer.Amount || !isAllowed {
+		if s.moneyMutation == mutationWholeFee {
+			paidFee = transfer.Fee
+		}
+		return protocol.ResultFailed, paidFee
+	}
+	addToBalance(keys[0], -transfer.Amount)
+	addToBalance(keys[1], transfer.Amount)
+	if kind == protocol.KindDeposit && s.moneyMutation != mutationMissingPosition {
+		treasury := accounts[treasuryKey]
+		treasury.Nonce++
+		accounts[treasuryKey], accounts[keys[3]] = treasury, trie.Account{Nonce: treasury.Nonce}
+	}
+	return protocol.ResultExecuted, 0
 }
 
 // findFault returns nil if b is a valid child of a valid block. It does not check the height's succession, or the
@@ -104,25 +157,27 @@ func (o *observer) replayBlock(header *protocol.Header) (testchain.Accounts, err
 func (o *observer) replayBucket(accounts testchain.Accounts, number uint64, transfers, listed []protocol.Transfer) (protocol.Descriptor, string) {
 	var keys []trie.Key
 	for _, transfer := range transfers {
-		keys = append(keys, transfer.Sender.Address().TrieKey(), transfer.Recipient.TrieKey())
+		keys = append(keys, o.listAccountKeys(&transfer)...)
 	}
 	slices.SortFunc(keys, trie.CompareKeys)
 	payload := protocol.Payload{Transfers: transfers, Multiproof: trie.BuildMultiproof(accounts.ListLeaves(), slices.Compact(keys))}
 	for index, transfer := range transfers {
-		result := applyTransfer(accounts, &transfer, number)
+		result, paidFee := o.applyTransfer(accounts, &transfer, number)
 		switch {
-		case !slices.Contains(o.workload.transfers, transfer):
+		case !slices.Contains(o.workload.transfers, transfer) && (transfer.Kind() != protocol.KindPayout || index >= len(listed)):
 			return protocol.Descriptor{}, fmt.Sprintf("no wallet signed transaction %d", index)
 		case index < len(listed) && transfer != listed[index]:
 			return protocol.Descriptor{}, fmt.Sprintf("transaction %d is not the listed one", index)
 		case index >= len(listed) && result == protocol.ResultSkipped:
 			return protocol.Descriptor{}, fmt.Sprintf("transaction %d is skipped but not listed", index)
 		}
-		payload.Results = append(payload.Results, result)
+		if payload.Results = append(payload.Results, result); o.chain.Epochs != nil {
+			payload.PaidFees = append(payload.PaidFees, paidFee)
+		}
 	}
 	encoded := payload.Encode()
 	return protocol.Descriptor{
 		StateRoot: accounts.ComputeRoot(), TransactionCount: uint32(len(transfers)), PayloadSize: uint32(len(encoded)), PayloadHash: protocol.HashPayload(encoded),
-		ResultRoot: protocol.NewResultTree(protocol.ComputeTransferIDs(o.chain.ID, transfers), payload.Results).Root(),
+		ResultRoot: protocol.NewResultTreeWithFees(protocol.ComputeTransferIDs(o.chain.ID, transfers), payload.Results, payload.PaidFees).Root(),
 	}, ""
 }

@@ -219,7 +219,7 @@ func (k observedKeys) Sign(message []byte, checkers []uint32) protocol.Signature
 	switch purpose, fields := splitMessage(message); purpose {
 	case "vote":
 		o.observeVote(k.node, o.blocks[protocol.Hash(fields)], protocol.Hash(fields[64:]), binary.BigEndian.Uint32(fields[96:]), checkers)
-	case "void":
+	case "void", "void v3":
 		o.observeVoidVote(k.node, o.blocks[protocol.Hash(fields[8:])])
 	case "acknowledge":
 		o.observeAcknowledgement(protocol.Hash(fields))

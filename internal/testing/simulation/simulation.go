@@ -98,6 +98,7 @@ type simulation struct {
 	workload       *workload
 	dishonestHosts *dishonestHosts
 	adversary      *adversary
+	moneyMutation  moneyMutation
 }
 
 // Options are the inputs of a run besides its seed. Each may be zero.
@@ -108,10 +109,14 @@ type Options struct {
 	BlockInterval time.Duration
 	// PipelineDepth is the chain's pipeline_depth. 0 selects protocol version 1.
 	PipelineDepth uint32
+	// EpochDuration selects protocol version 3 unless it is 0. It needs a PipelineDepth.
+	EpochDuration time.Duration
 	// HasLeaves selects a network in which most hosts are leaves.
 	HasLeaves bool
 	// hasGenesisHandles gives every process the genesis positions as handles.
 	hasGenesisHandles bool
+	// moneyMutation, if not empty, breaks one rule of the observer's execution.
+	moneyMutation moneyMutation
 	// setUp runs before the first event.
 	setUp func(*simulation)
 	// script replaces the seed's faults and block interval.
@@ -167,7 +172,8 @@ func (s *simulation) start(seed uint64, options Options) {
 	}
 	s.writeTrace("scenario %+v", *s.scenario)
 	s.scheme = newLinearScheme(s.random, int(s.Parameters.CheckerCount), s.ProducerCount)
-	s.chain = newChain(seed, s.scenario, s.scheme)
+	s.chain = newChain(seed, s.scenario, s.scheme, options.EpochDuration)
+	s.moneyMutation = options.moneyMutation
 	s.observer = newObserver(s)
 	s.startNetwork()
 	s.startNodes()

@@ -43,6 +43,9 @@ func startWorkload(s *simulation) *workload {
 
 func (w *workload) signTransfer(sender int, transfer protocol.Transfer) protocol.Transfer {
 	transfer.Sign(w.chain.ID, getTestKeys()[sender])
+	if sponsor, isSponsored := transfer.GetSponsor(); isSponsored {
+		assertSuccess(transfer.SignAsSponsor(w.chain.ID, getTestKeys()[slices.IndexFunc(getTestKeys(), func(key protocol.PrivateKey) bool { return key.PublicKey() == sponsor })]))
+	}
 	w.transfers = append(w.transfers, transfer)
 	return transfer
 }
@@ -56,7 +59,25 @@ func (w *workload) drawTransfer() protocol.Transfer {
 		Nonce:  head.accounts[getAddress(sender).TrieKey()].Nonce + choose[uint64](w.random, 0, 0, 0, 0, 1),
 		Expiry: choose(w.random, math.MaxUint64, math.MaxUint64, head.getHeader().Number+w.random.Uint64N(5)),
 	}
+	if w.chain.Epochs != nil {
+		w.drawKind(sender, &transfer)
+	}
 	return w.signTransfer(sender, transfer)
+}
+
+// drawKind may give transfer a sponsor, which may lack the fee, or make it a valid or mistaken payment to the treasury.
+func (w *workload) drawKind(sender int, transfer *protocol.Transfer) {
+	switch w.random.IntN(8) {
+	case 0, 1:
+		transfer.SetSponsor(getTestKeys()[(sender+1+w.random.IntN(workloadAccountCount-1))%workloadAccountCount].PublicKey())
+		transfer.Fee += choose[uint64](w.random, 0, 1, 5)
+	case 2, 3:
+		transfer.SetDeposit(protocol.Deposit{})
+		transfer.Recipient = choose(w.random, protocol.GetTreasuryAddress(), protocol.GetTreasuryAddress(), transfer.Recipient)
+		transfer.Amount = choose[uint64](w.random, bondAmount, bondAmount, bondAmount-1)
+	case 4:
+		transfer.Recipient = protocol.GetTreasuryAddress()
+	}
 }
 
 // chooseNode returns a responsive producer or host, or nil.

@@ -103,9 +103,9 @@ func (a *auditor) verifyBlock(header *protocol.Header, block *protocol.Block) (*
 	parallel.Run(runtime.GOMAXPROCS(0), len(errs), func(batch int) {
 		start := batch * signatureBatchSize
 		transfers := block.Transfers[start:min(start+signatureBatchSize, len(ids))]
-		_, transferErrs := a.Chain.GetEpoch(header.Number).VerifyTransfers(transfers)
+		_, transferErrs := a.Chain.GetEpoch(header.Number).VerifyCommittedTransfers(transfers)
 		for index, err := range transferErrs {
-			fetched.keys[start+index] = accountKeys{transfers[index].Sender.Address().TrieKey(), transfers[index].Recipient.TrieKey()}
+			fetched.keys[start+index] = newAccountKeys(&transfers[index], ids[start+index])
 			if err != nil && errs[batch] == nil {
 				errs[batch] = fmt.Errorf("transfer %s: %w", ids[start+index], err)
 			}

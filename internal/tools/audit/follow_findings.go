@@ -90,8 +90,12 @@ func (s *findingSet) addEvidence(evidence *protocol.Evidence) {
 	if evidence.Kind == protocol.EvidenceDoubleSeal {
 		culprits = append(culprits, producerQuorum)
 	}
+	epoch := s.chain.GetEpoch(evidence.Headers[0].Header.Number)
+	if evidence.Headers[0].Header.Height == 0 {
+		epoch = s.chain.GetListEpoch(evidence.Lists[0].Slot)
+	}
 	for _, checker := range evidence.GuiltyCheckers() {
-		culprits = append(culprits, s.chain.GetGenesisEpoch().Hosts[s.chain.GetGenesisEpoch().FindHost(checker)].Name)
+		culprits = append(culprits, epoch.Hosts[epoch.FindHost(checker)].Name)
 	}
 	for _, culprit := range slices.Compact(culprits) {
 		s.addFinding(evidence.Kind.String(), culprit, height, fmt.Sprintf("/v1/evidence has two signatures at height %d", height))

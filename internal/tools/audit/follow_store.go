@@ -110,8 +110,11 @@ func (s *followStore) saveBlock(ctx context.Context, l *ledger, header *protocol
 		return s.replaceLedger(ctx, l, header)
 	}
 	var record []byte
+	if treasury, exists := l.getAccount(treasuryKey); exists && len(touched) > 0 {
+		record = appendLeaf(record, treasuryKey, treasury)
+	}
 	for _, keys := range touched {
-		for _, key := range []trie.Key{keys.sender, keys.recipient} {
+		for _, key := range []trie.Key{keys.sender, keys.recipient, keys.additional} {
 			if account, exists := l.getAccount(key); exists {
 				record = appendLeaf(record, key, account)
 			}

@@ -211,7 +211,7 @@ func TestStoreReloadsItsAccountsAndStaysBounded(t *testing.T) {
 		}
 		for range 25 {
 			header.Number++
-			keys := accountKeys{trie.Key{byte(header.Number % 7)}, trie.Key{byte(header.Number % 30)}}
+			keys := accountKeys{sender: trie.Key{byte(header.Number % 7)}, recipient: trie.Key{byte(header.Number % 30)}}
 			l.setAccount(keys.sender, trie.Account{Nonce: header.Number})
 			l.setAccount(keys.recipient, trie.Account{Balance: header.Number})
 			requireSuccess(t, store.saveBlock(t.Context(), l, header, []accountKeys{keys}))

@@ -21,7 +21,20 @@ type ledger struct {
 	burned uint64
 }
 
-type accountKeys struct{ sender, recipient trie.Key }
+// accountKeys are the accounts of one transfer. additional is its sponsor or its deposit marker, or zero.
+type accountKeys struct{ sender, recipient, additional trie.Key }
+
+var treasuryKey = protocol.GetTreasuryAddress().TrieKey()
+
+func newAccountKeys(transfer *protocol.Transfer, id protocol.Hash) accountKeys {
+	keys := accountKeys{sender: transfer.Sender.Address().TrieKey(), recipient: transfer.Recipient.TrieKey()}
+	if sponsor, isSponsored := transfer.GetSponsor(); isSponsored {
+		keys.additional = sponsor.Address().TrieKey()
+	} else if transfer.Kind() == protocol.KindDeposit {
+		keys.additional = protocol.GetDepositMarker(id).TrieKey()
+	}
+	return keys
+}
 
 // loadLedger returns the genesis state from the accounts file at path, or from derived accounts if path is empty.
 func loadLedger(ctx context.Context, chain *protocol.Chain, path string) (*ledger, error) {
@@ -61,26 +74,53 @@ func openAccounts(ctx context.Context, chain *protocol.Chain, path string) (io.R
 
 func newLedger() *ledger { return &ledger{accountTree: newAccountTree()} }
 
-// execute applies a transfer in the block with the given number.
-func (l *ledger) execute(transfer *protocol.Transfer, keys accountKeys, number uint64) protocol.Result {
+// execute applies a transfer in the block with the given number. configuration is nil before version 3.
+func (l *ledger) execute(configuration *protocol.Configuration, transfer *protocol.Transfer, keys accountKeys, number uint64) (_ protocol.Result, paidFee uint64) {
+	kind := transfer.Kind()
 	sender, exists := l.getAccount(keys.sender)
-	if !exists || transfer.Nonce != sender.Nonce || number > transfer.Expiry || sender.Nonce == math.MaxUint64 {
-		return protocol.ResultSkipped
+	if kind != protocol.KindPayout {
+		if !exists || transfer.Nonce != sender.Nonce || number > transfer.Expiry || sender.Nonce == math.MaxUint64 {
+			return protocol.ResultSkipped, 0
+		}
+		l.setAccount(keys.sender, trie.Account{Balance: sender.Balance, Nonce: sender.Nonce + 1})
 	}
-	hasFunds := sender.Balance >= transfer.Amount && sender.Balance-transfer.Amount >= transfer.Fee
+	payerKey, payer, hasFunds := keys.sender, sender, sender.Balance >= transfer.Amount && sender.Balance-transfer.Amount >= transfer.Fee
+	if kind == protocol.KindSponsored {
+		payerKey = keys.additional
+		payer, _ = l.getAccount(payerKey)
+		hasFunds = sender.Balance >= transfer.Amount && payer.Balance >= transfer.Fee
+	}
 	recipient, _ := l.getAccount(keys.recipient)
 	hasRoom := keys.recipient == keys.sender || math.MaxUint64-recipient.Balance >= transfer.Amount
-	fee := min(transfer.Fee, sender.Balance)
-	l.burned += fee
-	sender = trie.Account{Balance: sender.Balance - fee, Nonce: sender.Nonce + 1}
-	if !hasFunds || !hasRoom {
-		l.setAccount(keys.sender, sender)
-		return protocol.ResultFailed
+	isDeposit := kind == protocol.KindDeposit
+	isAllowed := configuration == nil || isDeposit == (keys.recipient == treasuryKey) && (!isDeposit || transfer.Amount == configuration.BondAmount)
+	paidFee = min(transfer.Fee, payer.Balance)
+	if l.addToBalance(payerKey, -paidFee); configuration == nil {
+		l.burned += paidFee
+	} else {
+		l.addToBalance(treasuryKey, paidFee)
 	}
-	sender.Balance -= transfer.Amount
-	l.setAccount(keys.sender, sender)
-	recipient, _ = l.getAccount(keys.recipient)
-	recipient.Balance += transfer.Amount
-	l.setAccount(keys.recipient, recipient)
-	return protocol.ResultExecuted
+	if !hasFunds || !hasRoom || !isAllowed {
+		return protocol.ResultFailed, paidFee
+	}
+	l.addToBalance(keys.sender, -transfer.Amount)
+	l.addToBalance(keys.recipient, transfer.Amount)
+	if isDeposit {
+		treasury, _ := l.getAccount(treasuryKey)
+		marker, _ := l.getAccount(keys.additional)
+		treasury.Nonce++
+		marker.Nonce = treasury.Nonce
+		l.setAccount(treasuryKey, treasury)
+		l.setAccount(keys.additional, marker)
+	}
+	return protocol.ResultExecuted, paidFee
+}
+
+// addToBalance adds modulo 2^64. It creates no account for a delta of 0.
+func (l *ledger) addToBalance(key trie.Key, delta uint64) {
+	if delta != 0 {
+		account, _ := l.getAccount(key)
+		account.Balance += delta
+		l.setAccount(key, account)
+	}
 }

@@ -27,7 +27,7 @@ func TestLedgerAgreesWithTheNodesExecution(t *testing.T) {
 			}
 			sender, recipient := rapid.ByteMax(2).Draw(t, "sender"), rapid.ByteMax(2).Draw(t, "recipient")
 			expected := protocol.ApplyTransfer(&transfer, 1, &slots[sender], &slots[recipient])
-			if result := l.execute(&transfer, accountKeys{trie.Key{sender}, trie.Key{recipient}}, 1); result != expected {
+			if result, _ := l.execute(nil, &transfer, accountKeys{sender: trie.Key{sender}, recipient: trie.Key{recipient}}, 1); result != expected {
 				t.Fatalf("result is %s, expected %s", result, expected)
 			}
 			for index, slot := range slots {

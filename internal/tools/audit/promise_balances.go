@@ -36,6 +36,7 @@ func (a *auditor) checkLaterBalances() {
 }
 
 // checkSupply checks that the balances of the last final state and the burned fees add up to the genesis supply.
+// Version 3 burns nothing: the treasury is one of the balances.
 // The ledger's balances are those of the chain only if the state roots agree.
 func (a *auditor) checkSupply() {
 	total, isOverflow := a.ledger.burned, false

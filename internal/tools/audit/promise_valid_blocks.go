@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -28,17 +29,20 @@ func (a *auditor) replayBlock(block *fetchedBlock) {
 	if header.ResolvedListsHash == protocol.ListSet(nil).Hash() {
 		maxListedCount = 0
 	}
+	maxListedCount += a.checkPayouts(block)
 	a.report.check(PromiseValidBlocks, len(block.Transfers) <= maxListedCount+int(a.Chain.GetEpoch(number).MaxBlockTransactions),
 		"number %d has %d transactions, max_block_transactions is %d", number, len(block.Transfers), a.Chain.GetEpoch(number).MaxBlockTransactions)
 	balancesByBucket, balancesAfterBlock := a.groupBalances(number)
-	index := 0
+	index, configuration := 0, a.Chain.GetEpoch(number).Configuration
 	for bucket, descriptor := range block.Descriptors {
 		for ; index < int(descriptor.EndIndex); index++ {
 			claimed := block.Results[index]
-			if result := a.ledger.execute(&block.Transfers[index], block.keys[index], number); result != claimed {
+			if result, paidFee := a.ledger.execute(configuration, &block.Transfers[index], block.keys[index], number); result != claimed {
 				a.report.addViolation(PromiseValidBlocks, "transfer %s is %s in number %d, but %s in the replay", block.ids[index], claimed, number, result)
 			} else if result == protocol.ResultSkipped && index >= maxListedCount {
 				a.report.addViolation(PromiseValidBlocks, "transfer %s is skipped in number %d, but cannot be listed", block.ids[index], number)
+			} else if result == protocol.ResultFailed && configuration != nil && paidFee != block.PaidFees[index] {
+				a.report.addViolation(PromiseValidBlocks, "transfer %s pays a fee of %d in number %d, but %d in the replay", block.ids[index], block.PaidFees[index], number, paidFee)
 			}
 			a.occurrences[block.ids[index]].addResult(number, claimed)
 		}
@@ -51,6 +55,27 @@ func (a *auditor) replayBlock(block *fetchedBlock) {
 	a.report.TransactionCount += len(block.Transfers)
 	a.checkStateRoot(number, header.StateRoot)
 	a.checkBalances(balancesAfterBlock)
+}
+
+// checkPayouts checks that an epoch's first block starts with the payouts of its record, and that no other transaction is
+// a payout. It returns their count.
+func (a *auditor) checkPayouts(block *fetchedBlock) int {
+	number, epoch := block.Header.Number, a.Chain.GetEpoch(block.Header.Number)
+	if epoch.Record == nil {
+		return 0
+	}
+	var payouts protocol.Payouts
+	for index := range block.Transfers {
+		if transfer := &block.Transfers[index]; transfer.Kind() == protocol.KindPayout {
+			payouts = append(payouts, protocol.Payout{Recipient: transfer.Recipient, Amount: transfer.Amount})
+		}
+	}
+	isValid := len(payouts) == 0
+	if number == epoch.FirstNumber {
+		isValid = payouts.Hash() == epoch.Record.PayoutsHash && slices.Equal(block.Transfers[:len(payouts)], payouts.ListTransfers(number))
+	}
+	a.report.check(PromiseValidBlocks, isValid, "number %d has %d payouts, which are not those of epoch %d at its first number %d", number, len(payouts), epoch.Index, epoch.FirstNumber)
+	return len(payouts)
 }
 
 func (a *auditor) checkStateRoot(number uint64, claimed protocol.Hash) {

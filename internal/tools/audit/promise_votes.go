@@ -6,6 +6,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -130,6 +131,17 @@ func (a *auditor) collectEvidence(ctx context.Context) map[uint64][]*protocol.Ev
 	return byHeight
 }
 
+// getHeightEpoch returns the epoch that signs at height: that of the child of the last final block below it.
+func (a *auditor) getHeightEpoch(height uint64) *protocol.Epoch {
+	return a.Chain.GetEpoch(uint64(sort.Search(len(a.final), func(number int) bool { return a.final[number].Header.Height >= height })))
+}
+
+// isSuperseded reports a header of an earlier version above the last block before a migration. Its signatures bind nobody.
+func (a *auditor) isSuperseded(header *protocol.Header) bool {
+	migration := a.Chain.GetMigration()
+	return migration != nil && !header.IsVersion3 && header.Height > migration.Last.Header.Height
+}
+
 // fetchVotes adds what nodes serve for height to statements, and reports whether that includes a vote.
 func (a *auditor) fetchVotes(ctx context.Context, nodes []*node, height uint64, statements *heightStatements) bool {
 	var isServed atomic.Bool
@@ -141,11 +153,11 @@ func (a *auditor) fetchVotes(ctx context.Context, nodes []*node, height uint64, 
 		var void protocol.VoidCertificate
 		if protocol.Decode(served.VoidCertificate, &void) == nil && void.Height == height {
 			statements.add(signedHeader{void.HeaderHash, a.Chain.NewInstanceID(height, void.ParentHash)}, string(served.VoidCertificate),
-				statement{void.Quorum.Signers.Indexes(), func() error { return a.Chain.GetGenesisEpoch().VerifyVoidCertificate(&void) }})
+				statement{void.Quorum.Signers.Indexes(), func() error { return a.getHeightEpoch(height).VerifyVoidCertificate(&void) }})
 		}
 		for _, block := range served.Blocks {
 			var sealed protocol.SealedHeader
-			if protocol.Decode(block.SealedHeader, &sealed) != nil || sealed.Header.Height != height {
+			if protocol.Decode(block.SealedHeader, &sealed) != nil || sealed.Header.Height != height || a.isSuperseded(&sealed.Header) {
 				continue
 			}
 			header := a.identifyHeader(&sealed.Header)
@@ -155,7 +167,7 @@ func (a *auditor) fetchVotes(ctx context.Context, nodes []*node, height uint64, 
 					isServed.Store(true)
 					// The key includes the header and seal, so that a node cannot hide a vote by serving it under wrong ones first.
 					statements.add(header, string(block.SealedHeader)+string(encoded.Vote),
-						statement{vote.Checkers, func() error { return a.Chain.GetGenesisEpoch().VerifyVote(&sealed, &vote) }})
+						statement{vote.Checkers, func() error { return a.getHeightEpoch(height).VerifyVote(&sealed, &vote) }})
 				}
 			}
 		}
@@ -166,8 +178,9 @@ func (a *auditor) fetchVotes(ctx context.Context, nodes []*node, height uint64, 
 // compareStatements counts each checker that signed at height. Signatures matter only if there are two headers,
 // and are verified only then. Producers serve votes as received, so an invalid one is no violation.
 func (a *auditor) compareStatements(height uint64, byHeader map[signedHeader][]statement) {
+	epoch := a.getHeightEpoch(height)
 	// signedIndexes holds 1 plus the index of a header that the checker signed, or 0.
-	signedIndexes, isDouble := make([]int, a.Chain.GetGenesisEpoch().CheckerCount), protocol.NewBitmap(int(a.Chain.GetGenesisEpoch().CheckerCount))
+	signedIndexes, isDouble := make([]int, epoch.CheckerCount), protocol.NewBitmap(int(epoch.CheckerCount))
 	signerCount, hasDoubleSeal, isSealed := 0, false, map[protocol.InstanceID]bool{}
 	for headerIndex, header := range slices.Collect(maps.Keys(byHeader)) {
 		statements := byHeader[header]
@@ -181,7 +194,7 @@ func (a *auditor) compareStatements(height uint64, byHeader map[signedHeader][]s
 		for index, statement := range statements {
 			for _, checker := range statement.checkers {
 				switch {
-				case !isValid[index] || checker >= a.Chain.GetGenesisEpoch().CheckerCount:
+				case !isValid[index] || checker >= epoch.CheckerCount:
 				case signedIndexes[checker] == 0:
 					signedIndexes[checker], signerCount = headerIndex+1, signerCount+1
 				case signedIndexes[checker] != headerIndex+1:
@@ -195,10 +208,10 @@ func (a *auditor) compareStatements(height uint64, byHeader map[signedHeader][]s
 		a.report.update(func() { a.report.DoubleSealHeights = append(a.report.DoubleSealHeights, height) })
 	}
 	for _, checker := range isDouble.Indexes() {
-		if host := a.Chain.GetGenesisEpoch().FindHost(checker); slices.Contains(a.DishonestHosts, host) {
+		if host := epoch.FindHost(checker); slices.Contains(a.DishonestHosts, host) {
 			a.report.update(func() { a.report.DishonestDoubleVoteCount++ })
 		} else {
-			a.report.addViolation(PromiseNoDoubleVote, "checker %d of host %q signed two headers at height %d", checker, a.Chain.GetGenesisEpoch().Hosts[host].Name, height)
+			a.report.addViolation(PromiseNoDoubleVote, "checker %d of host %q signed two headers at height %d", checker, epoch.Hosts[host].Name, height)
 		}
 	}
 }

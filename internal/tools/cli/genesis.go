@@ -35,7 +35,10 @@ type genesisSummary struct {
 	LargestHostCheckerCount uint32               `json:"largest_host_checker_count"`
 	TimestampMS             uint64               `json:"timestamp_ms"`
 	Predecessor             protocol.Predecessor `json:"predecessor,omitzero"`
-	Warnings                []string             `json:"warnings,omitempty"`
+	// Epochs is nil before version 3. MigrationNumber is the last number of the earlier version, if there was one.
+	Epochs          *protocol.EpochSettings `json:"epochs,omitempty"`
+	MigrationNumber *uint64                 `json:"migration_number,omitempty"`
+	Warnings        []string                `json:"warnings,omitempty"`
 }
 
 // summarizeGenesis also prints the warnings to standard error.
@@ -49,12 +52,16 @@ func summarizeGenesis(output *Output, file *protocol.Genesis) (*genesisSummary, 
 	for _, warning := range warnings {
 		output.PrintProgress("warning: %s", warning)
 	}
-	return &genesisSummary{
+	summary := &genesisSummary{
 		ChainID: spec.Hash(), Name: spec.Name, IsTestNetwork: spec.IsTestNetwork, ProducerCount: len(spec.Producers), HostCount: len(file.Hosts),
 		Parameters: spec.Parameters, AccountCount: spec.AccountCount, TotalSupply: spec.TotalSupply, StateRoot: spec.StateRoot,
 		SealKey: spec.SealKey, YearsToCapture: risk.YearsToCapture, DishonestFraction: risk.StakeFraction,
-		LargestHostCheckerCount: risk.LargestHost.CheckerCount, TimestampMS: spec.TimestampMS, Predecessor: spec.Predecessor, Warnings: warnings,
-	}, nil
+		LargestHostCheckerCount: risk.LargestHost.CheckerCount, TimestampMS: spec.TimestampMS, Predecessor: spec.Predecessor, Warnings: warnings, Epochs: spec.Epochs,
+	}
+	if migration := file.Migration; migration != nil {
+		summary.Epochs, summary.MigrationNumber = migration.Configuration.Configuration.GetEpochSettings(), &migration.Last.Header.Number
+	}
+	return summary, nil
 }
 
 func printGenesisSummary(output *Output, file *protocol.Genesis) error {
@@ -71,7 +78,17 @@ func (s *genesisSummary) writeText(writer io.Writer) {
 	fmt.Fprintf(writer, "Nodes         %d producers, %d hosts with %d checkers, at most %d on one host\n", s.ProducerCount, s.HostCount, s.Parameters.CheckerCount, s.LargestHostCheckerCount)
 	fmt.Fprintf(writer, "Timestamp     %s\n", time.UnixMilli(int64(s.TimestampMS)).UTC().Format(time.RFC3339))
 	fmt.Fprintf(writer, "Blocks        every %s; buckets: %d, draws: %d\n", s.Parameters.BlockInterval(), s.Parameters.BucketCount, s.Parameters.MaxDraws)
-	fmt.Fprintf(writer, "Protocol      version %d, pipeline depth %d\n", s.Parameters.GetVersion(), s.Parameters.GetDepth())
+	version := s.Parameters.GetVersion()
+	if s.Epochs != nil {
+		version = protocol.Version3
+	}
+	fmt.Fprintf(writer, "Protocol      version %d, pipeline depth %d\n", version, s.Parameters.GetDepth())
+	if s.MigrationNumber != nil {
+		fmt.Fprintf(writer, "Migrated      from version %d after number %d\n", s.Parameters.GetVersion(), *s.MigrationNumber)
+	}
+	if s.Epochs != nil {
+		writeEpochSettings(writer, s.Epochs)
+	}
 	// Operators approve the genesis from this text, so it has every parameter.
 	fmt.Fprintf(writer, "Limits        %d transactions a block, %d bytes a bucket, clock drift %s; min_fee %d\n",
 		s.Parameters.MaxBlockTransactions, s.Parameters.MaxPayloadSize, s.Parameters.MaxClockDrift(), s.Parameters.MinFee)
@@ -81,5 +98,14 @@ func (s *genesisSummary) writeText(writer io.Writer) {
 	fmt.Fprintf(writer, "Capture time  %s, with %.0f%% dishonest stake\n", formatYears(s.YearsToCapture), 100*s.DishonestFraction)
 	if s.Predecessor != (protocol.Predecessor{}) {
 		fmt.Fprintf(writer, "Succeeds      number %d of chain %s\n", s.Predecessor.Number, s.Predecessor.ChainID)
+	}
+}
+
+func writeEpochSettings(writer io.Writer, settings *protocol.EpochSettings) {
+	fmt.Fprintf(writer, "Epochs        every %s; bond_amount %d, unbonding_epochs %d, min_committee_size %d\n",
+		time.Duration(settings.EpochDurationMS)*time.Millisecond, settings.BondAmount, settings.UnbondingEpochs, settings.MinCommitteeSize)
+	fmt.Fprintf(writer, "Rewards       %d of %d to the producers\n", settings.ProducerShare, protocol.ProducerShareDenominator)
+	for index, address := range settings.PayoutAddresses {
+		fmt.Fprintf(writer, "              producer %d to %s\n", index, address)
 	}
 }

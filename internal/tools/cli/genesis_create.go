@@ -37,6 +37,8 @@ func newGenesisBuilder(command *cobra.Command) *genesisBuilder {
 	flags.BoolVar(&builder.inputs.IsTestNetwork, "test-network", false, "mark the network as a test network, which may have small committees")
 	flags.StringSliceVar(&builder.pinnedHosts, "pinned", nil, "`names` of trusted hosts with an address, separated by commas; every leaf connects to one")
 	genesis.AddParameterFlags(flags, &builder.inputs.Parameters)
+	genesis.AddEpochFlags(flags, &builder.inputs.Epochs)
+	genesis.AddRewardFlags(flags, &builder.inputs.Rewards)
 	flags.Lookup("min-fee").Usage += fmt.Sprintf(" (default %d, or 0 with --test-network)", genesis.DefaultMinFee)
 	requireFlags(command, "name", "public", "dir")
 	return builder
@@ -46,6 +48,11 @@ func newGenesisBuilder(command *cobra.Command) *genesisBuilder {
 func (b *genesisBuilder) writeGenesis(loadAccounts func() (*genesis.Accounts, error)) (err error) {
 	if err := genesis.CheckAbsent(b.outputDirectory); err != nil {
 		return err
+	}
+	for _, name := range []string{"producer-share", "min-committee-size", "payout-addresses"} {
+		if b.output.command.Flags().Changed(name) && !b.inputs.Epochs.IsVersion3() {
+			return fmt.Errorf("--%s needs protocol version 3; pass --bond-amount too", name)
+		}
 	}
 	if b.inputs.Members, err = genesis.LoadMembers(b.publicDirectory); err != nil {
 		return err

@@ -33,6 +33,9 @@ Only a min_fee of 0 becomes the default.`,
 		if err != nil {
 			return err
 		}
+		if predecessor.GetFirstEpochState() != nil {
+			return errors.New("the predecessor has protocol version 3, and this release cannot carry its stakes over to a successor")
+		}
 		if builder.inputs.Parameters, err = overrideParameters(predecessor.GetLatestEpoch().Parameters, command.Flags()); err != nil {
 			return err
 		}

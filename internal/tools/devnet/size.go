@@ -25,6 +25,7 @@ func AddSizeFlags(flags *pflag.FlagSet, size *genesis.Size) {
 	flags.Uint32Var(&size.CheckerCount, "checkers", size.CheckerCount, "checkers in the pool")
 	flags.Uint64Var(&size.AccountCount, "accounts", size.AccountCount, "derived accounts, each with a balance of 1000000000")
 	genesis.AddParameterFlags(flags, &size.Parameters)
+	genesis.AddEpochFlags(flags, &size.Epochs)
 }
 
 // checkSizeFlags returns an error for each size flag that was given with a value other than that of chain.

@@ -30,6 +30,10 @@ type Inputs struct {
 	Accounts   *Accounts
 	// Predecessor is the certificate of the block whose state Accounts holds. It is nil for a first genesis.
 	Predecessor *protocol.Certificate
+	Epochs      EpochOptions
+	// Rewards and InheritedBonds apply only to version 3.
+	Rewards        RewardOptions
+	InheritedBonds *protocol.BondTable
 }
 
 // Assemble returns the genesis of inputs. It omits the slow checks of Verify, which keys from other people need.
@@ -45,6 +49,15 @@ func Assemble(inputs Inputs) (*protocol.Genesis, error) {
 		header := &certificate.Header
 		genesis.Spec.Predecessor = protocol.Predecessor{ChainID: header.ChainID, Number: header.Number, HeaderHash: header.Hash()}
 		genesis.PredecessorCertificate = protocol.Encode(certificate)
+	}
+	if inputs.Epochs.IsVersion3() {
+		settings, err := NewEpochSettings(&genesis.Spec, inputs.Epochs, inputs.Rewards)
+		if err != nil {
+			return nil, err
+		}
+		if genesis.Spec.Epochs, genesis.InheritedBonds = settings, inputs.InheritedBonds; inputs.InheritedBonds != nil {
+			genesis.Spec.InheritedBondsHash = inputs.InheritedBonds.Hash()
+		}
 	}
 	if _, err := genesis.Open(); err != nil {
 		return nil, err

@@ -39,16 +39,21 @@ func (e *Evidence) CheckLastBlock(start protocol.Predecessor) error {
 	if err := checkNotReverted(start, e.OwnFinal, isInvalid, "this operator's node"); err != nil {
 		return err
 	}
-	hasStopped := map[*protocol.Host]bool{}
+	// A host counts with its checkers in the pool that would vote on the next number.
+	epoch, hasStopped := e.Chain.GetEpoch(start.Number+1), map[protocol.PublicKey]bool{}
 	stoppedCount, highestNumber := 0, start.Number
 	for _, statement := range e.Statements {
 		if err := checkNotReverted(start, statement.Final, isInvalid, statement.Host.Name); err != nil {
 			return err
 		}
 		highestNumber = max(highestNumber, statement.LastNumber)
-		if statement.LastNumber <= start.Number && !hasStopped[statement.Host] {
-			hasStopped[statement.Host] = true
-			stoppedCount += int(statement.Host.CheckerCount)
+		if statement.LastNumber <= start.Number {
+			hasStopped[statement.Host.NodeKey] = true
+		}
+	}
+	for _, host := range epoch.Hosts {
+		if hasStopped[host.NodeKey] {
+			stoppedCount += int(host.CheckerCount)
 		}
 	}
 	if len(isInvalid) > 0 {
@@ -57,10 +62,10 @@ func (e *Evidence) CheckLastBlock(start protocol.Predecessor) error {
 	if e.HasOwnAlarm {
 		return fmt.Errorf("%w: this operator's node has an alarm, so too much stake is dishonest for stop statements to exclude one", ErrUnproven)
 	}
-	if stoppedCount >= e.Chain.GetGenesisEpoch().PoolQuorum() {
+	if stoppedCount >= epoch.PoolQuorum() {
 		return nil
 	}
-	err := fmt.Errorf("%w: stop statements of %d checkers end at number %d or earlier, and %d are needed", ErrUnproven, stoppedCount, start.Number, e.Chain.GetGenesisEpoch().PoolQuorum())
+	err := fmt.Errorf("%w: stop statements of %d checkers end at number %d or earlier, and %d are needed", ErrUnproven, stoppedCount, start.Number, epoch.PoolQuorum())
 	if highestNumber > start.Number {
 		err = fmt.Errorf("%w; others allow votes up to number %d, so let the old chain finish those blocks if it can", err, highestNumber)
 	}

@@ -14,18 +14,18 @@ func TestOnlyAQuorumThatEndsAtTheBlockProvesItLast(t *testing.T) {
 	earlier, start, fork, later := &protocol.Header{Number: 4}, &protocol.Header{Number: 5}, &protocol.Header{Number: 5, Height: 6}, &protocol.Header{Number: 6}
 	type statements = []*VerifiedStatement
 	a, b, c, d := &chain.GetGenesisEpoch().Hosts[0], &chain.GetGenesisEpoch().Hosts[1], &chain.GetGenesisEpoch().Hosts[2], &chain.GetGenesisEpoch().Hosts[3]
-	quorum := statements{{a, 5, start, nil}, {b, 5, earlier, nil}, {c, 4, earlier, nil}}
+	quorum := statements{{Host: a, LastNumber: 5, Final: start}, {Host: b, LastNumber: 5, Final: earlier}, {Host: c, LastNumber: 4, Final: earlier}}
 	for name, test := range map[string]struct {
 		statements statements
 		ownFinal   *protocol.Header
 		expected   error
 	}{
 		"exact quorum":                     {quorum, earlier, nil},
-		"minority voted two numbers ahead": {append(statements{{d, 7, start, nil}}, quorum...), nil, nil},
+		"minority voted two numbers ahead": {append(statements{{Host: d, LastNumber: 7, Final: start}}, quorum...), nil, nil},
 		"one checker short":                {quorum[:2], start, ErrUnproven},
 		"repeated host":                    {statements{quorum[0], quorum[0]}, nil, ErrUnproven},
-		"vote with an unseen certificate":  {statements{{a, 6, start, nil}, {b, 5, start, nil}, {c, 5, start, nil}, {d, 5, start, nil}}, nil, ErrUnproven},
-		"later certificate on one host":    {append(statements{{d, 6, later, nil}}, quorum...), nil, ErrReverts},
+		"vote with an unseen certificate":  {statements{{Host: a, LastNumber: 6, Final: start}, {Host: b, LastNumber: 5, Final: start}, {Host: c, LastNumber: 5, Final: start}, {Host: d, LastNumber: 5, Final: start}}, nil, ErrUnproven},
+		"later certificate on one host":    {append(statements{{Host: d, LastNumber: 6, Final: later}}, quorum...), nil, ErrReverts},
 		"later certificate in own data":    {nil, later, ErrReverts},
 		"fork":                             {quorum, fork, ErrReverts},
 	} {

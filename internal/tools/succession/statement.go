@@ -3,7 +3,6 @@ package succession
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -42,21 +41,22 @@ type VerifiedStatement struct {
 	Final      *protocol.Header
 	// RecentHeaders is not verified.
 	RecentHeaders []*protocol.Header
+	// Checkers holds the signers' pool indexes.
+	Checkers  []uint32
+	Signature protocol.Signature
 }
 
-// SignStatement signs with all checkers of host. The caller has made lastNumber durable in the signing record.
+// SignStatement signs with all checkers of host. It and keys have the indexes of the epoch of lastNumber plus 1.
+// The caller has made lastNumber durable in the signing record.
 func SignStatement(chain *protocol.Chain, host int, keys protocol.CheckerKeys, lastNumber uint64, latest *protocol.Certificate, recentHeaders ...*protocol.Header) *Statement {
-	group := buildSignerGroup(chain, host, lastNumber, &latest.Header)
-	return &Statement{statementFormat, chain.ID, chain.GetGenesisEpoch().Hosts[host].Name, lastNumber, protocol.Encode(latest), keys.Sign(group.Message, group.Checkers), encodeHeaders(recentHeaders)}
+	epoch := chain.GetEpoch(lastNumber + 1)
+	group := buildSignerGroup(chain, epoch, host, lastNumber, &latest.Header)
+	return &Statement{statementFormat, chain.ID, epoch.Hosts[host].Name, lastNumber, protocol.Encode(latest), keys.Sign(group.Message, group.Checkers), encodeHeaders(recentHeaders)}
 }
 
-func buildSignerGroup(chain *protocol.Chain, host int, lastNumber uint64, final *protocol.Header) protocol.SignerGroup {
-	finalHash := final.Hash()
-	group := protocol.SignerGroup{Message: protocol.BuildMessage("stop", chain.ID, binary.BigEndian.AppendUint64(nil, lastNumber), finalHash[:])}
-	for checker, end := chain.GetGenesisEpoch().CheckerRange(host); checker < end; checker++ {
-		group.Checkers = append(group.Checkers, checker)
-	}
-	return group
+// buildSignerGroup uses the chain's latest version, because blocks follow the statements of a migration.
+func buildSignerGroup(chain *protocol.Chain, epoch *protocol.Epoch, host int, lastNumber uint64, final *protocol.Header) protocol.SignerGroup {
+	return protocol.SignerGroup{Message: chain.GetLatestEpoch().BuildStopMessage(lastNumber, final.Hash()), Checkers: epoch.AppendCheckers(nil, host)}
 }
 
 // Save writes NAME.stop.json in directory, and returns its path.
@@ -88,17 +88,20 @@ func loadStatement(path string, chain *protocol.Chain) (*VerifiedStatement, erro
 	if err := durablefile.ReadJSON(path, statementFormat, &statement, statementFormat1); err != nil {
 		return nil, err
 	}
-	host := slices.IndexFunc(chain.GetGenesisEpoch().Hosts, func(host protocol.Host) bool { return host.Name == statement.HostName })
+	epoch := chain.GetEpoch(statement.LastNumber + 1)
+	host := slices.IndexFunc(epoch.Hosts, func(host protocol.Host) bool { return host.Name == statement.HostName })
 	if statement.ChainID != chain.ID || host < 0 {
 		return nil, fmt.Errorf("%s is from host %.64q of chain %s, expected a host of chain %s", path, statement.HostName, statement.ChainID, chain.ID)
 	}
 	var latest protocol.Certificate
+	var group protocol.SignerGroup
 	headers, err := decodeHeaders(statement.RecentHeaders)
 	if err = cmp.Or(err, protocol.Decode(statement.Certificate, &latest)); err == nil {
-		err = cmp.Or(chain.VerifyCertificate(&latest), chain.GetGenesisEpoch().VerifyCheckerSignature(statement.Signature, buildSignerGroup(chain, host, statement.LastNumber, &latest.Header)))
+		group = buildSignerGroup(chain, epoch, host, statement.LastNumber, &latest.Header)
+		err = cmp.Or(chain.VerifyCertificate(&latest), epoch.VerifyCheckerSignature(statement.Signature, group))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return &VerifiedStatement{&chain.GetGenesisEpoch().Hosts[host], statement.LastNumber, &latest.Header, headers}, nil
+	return &VerifiedStatement{&epoch.Hosts[host], statement.LastNumber, &latest.Header, headers, group.Checkers, statement.Signature}, nil
 }

@@ -15,7 +15,9 @@ import (
 )
 
 // isCanonical tells a protocol encoding, which starts with its version byte, from JSON.
-func isCanonical(content []byte) bool { return len(content) > 0 && content[0] == protocol.Version }
+func isCanonical(content []byte) bool {
+	return len(content) > 0 && (content[0] == protocol.Version || content[0] == protocol.Version3)
+}
 
 // trimLineEnding removes a line ending that follows the encoding of value, which may itself end with those bytes.
 func trimLineEnding(content []byte, value protocol.Encodable) []byte {

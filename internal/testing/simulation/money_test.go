@@ -1,0 +1,34 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+)
+
+// TestSeeds covers version 3 only with -epoch-duration. These seeds stay within its first epoch.
+func TestSeedsOfVersion3(t *testing.T) {
+	total := runSeeds(t, 0, 40, func(seed uint64) Result {
+		return Run(seed, Options{PipelineDepth: 1 + uint32(seed%2), EpochDuration: time.Hour})
+	})
+	counters := []Counter{counterVoid, counterFailedReceipt, counterProgress}
+	for _, forgery := range byzantine.MoneyForgeries {
+		counters = append(counters, getForgeryCounter(forgery.Name))
+	}
+	total.requireCoverage(t, counters)
+}
+
+func TestSeedsNoticeEachWrongMoneyRule(t *testing.T) {
+	for _, mutation := range []moneyMutation{mutationBurnedFees, mutationSenderPays, mutationWholeFee, mutationAnyDeposit, mutationOpenTreasury, mutationMissingPosition} {
+		t.Run(string(mutation), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(40) {
+				if Run(seed, Options{PipelineDepth: 1 + uint32(seed%2), EpochDuration: time.Hour, moneyMutation: mutation}).Violation != nil {
+					return
+				}
+			}
+			t.Error("no seed has a violation")
+		})
+	}
+}

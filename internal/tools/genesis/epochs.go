@@ -1,0 +1,121 @@
+package genesis
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// DefaultTestBondAmount is a thousandth of a derived account's balance. Other networks have no default.
+const DefaultTestBondAmount = 1_000_000
+
+// EpochOptions selects protocol version 3 unless it is zero. A zero field takes its default.
+type EpochOptions struct {
+	Duration                    time.Duration
+	UnbondingEpochs, BondAmount uint64
+}
+
+// IsVersion3 reports whether any option is set.
+func (o EpochOptions) IsVersion3() bool { return o != EpochOptions{} }
+
+// GetEpochOptions returns the options of the chain's epoch 1, which are zero without one.
+func GetEpochOptions(chain *protocol.Chain) EpochOptions {
+	state := chain.GetFirstEpochState()
+	if state == nil {
+		return EpochOptions{}
+	}
+	configuration := state.Record.Configuration
+	return EpochOptions{time.Duration(configuration.EpochDurationMS) * time.Millisecond, configuration.UnbondingEpochs, configuration.BondAmount}
+}
+
+// AddEpochFlags defines the flags of options. Each selects protocol version 3.
+func AddEpochFlags(flags *pflag.FlagSet, options *EpochOptions) {
+	flags.Var((*epochDurationFlag)(&options.Duration), "epoch-duration", "run protocol version 3 with epochs of this length (24h if only another flag selects that version)")
+	flags.Var((*positiveFlag)(&options.UnbondingEpochs), "unbonding-epochs", "protocol version 3: epochs until a stake is repaid after its exit (28 if omitted)")
+	flags.Var((*positiveFlag)(&options.BondAmount), "bond-amount", fmt.Sprintf("protocol version 3: the stake of one checker (%d on a test network if omitted)", DefaultTestBondAmount))
+}
+
+// RewardOptions holds the remaining choices of configuration 0. The zero value selects the defaults.
+type RewardOptions struct {
+	ProducerShare    *uint64
+	MinCommitteeSize uint64
+	// PayoutAddresses is keyed by a producer's name. The default is the account of its node key.
+	PayoutAddresses map[string]string
+}
+
+// AddRewardFlags defines the flags of options.
+func AddRewardFlags(flags *pflag.FlagSet, options *RewardOptions) {
+	options.ProducerShare = flags.Uint64("producer-share", protocol.NewDefaultEpochSettings().ProducerShare, "protocol version 3: the producers' part of the fees, of 10000")
+	flags.Var((*positiveFlag)(&options.MinCommitteeSize), "min-committee-size", "protocol version 3: a smaller pool gets fewer buckets (3/4 of the committee size if omitted)")
+	flags.StringToStringVar(&options.PayoutAddresses, "payout-addresses", nil, "protocol version 3: NAME=ADDRESS of each producer's rewards, separated by commas (its node key's account if omitted)")
+}
+
+// NewEpochSettings returns valid settings for the producers and parameters of spec.
+func NewEpochSettings(spec *protocol.Spec, epochs EpochOptions, rewards RewardOptions) (*protocol.EpochSettings, error) {
+	settings := protocol.NewDefaultEpochSettings()
+	settings.EpochDurationMS = cmp.Or(uint64(epochs.Duration.Milliseconds()), settings.EpochDurationMS)
+	settings.UnbondingEpochs = cmp.Or(epochs.UnbondingEpochs, settings.UnbondingEpochs)
+	settings.ProducerShare = *cmp.Or(rewards.ProducerShare, &settings.ProducerShare)
+	settings.MinCommitteeSize = cmp.Or(rewards.MinCommitteeSize, spec.GetDefaultMinCommitteeSize())
+	if settings.BondAmount = cmp.Or(epochs.BondAmount, DefaultTestBondAmount); epochs.BondAmount == 0 && !spec.IsTestNetwork {
+		return nil, errors.New("protocol version 3 needs --bond-amount, which has a default only on a test network")
+	}
+	for _, producer := range spec.Producers {
+		settings.PayoutAddresses = append(settings.PayoutAddresses, producer.NodeKey.Address())
+	}
+	for name, text := range rewards.PayoutAddresses {
+		index := slices.IndexFunc(spec.Producers, func(producer protocol.Producer) bool { return producer.Name == name })
+		if index < 0 {
+			return nil, fmt.Errorf("--payout-addresses names %q, which is no producer", name)
+		}
+		var err error
+		if settings.PayoutAddresses[index], err = protocol.ParseAddress(text); err != nil {
+			return nil, fmt.Errorf("--payout-addresses of %q: %w", name, err)
+		}
+	}
+	return &settings, spec.CheckEpochSettings(&settings)
+}
+
+// epochDurationFlag is a positive whole number of milliseconds, or 0 until it is set.
+type epochDurationFlag time.Duration
+
+func (d *epochDurationFlag) String() string {
+	if *d == 0 {
+		return ""
+	}
+	return time.Duration(*d).String()
+}
+
+func (d *epochDurationFlag) Type() string { return "duration" }
+
+func (d *epochDurationFlag) Set(text string) error {
+	duration, err := time.ParseDuration(text)
+	if err == nil && (duration <= 0 || duration%time.Millisecond != 0) {
+		return errors.New("expected a positive whole number of milliseconds")
+	}
+	*d = epochDurationFlag(duration)
+	return err
+}
+
+// positiveFlag is 0 until it is set.
+type positiveFlag uint64
+
+func (p *positiveFlag) String() string { return strconv.FormatUint(uint64(*p), 10) }
+
+func (p *positiveFlag) Type() string { return "uint" }
+
+func (p *positiveFlag) Set(text string) error {
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || value == 0 {
+		return errors.New("expected a whole number from 1 to 18446744073709551615")
+	}
+	*p = positiveFlag(value)
+	return nil
+}
