@@ -46,7 +46,7 @@ func TestOnlyAnInvalidFinalChildOfTheStartMayBeReverted(t *testing.T) {
 	grandchild := &protocol.Header{Number: 7, ParentHash: child.Hash()}
 	sibling := &protocol.Header{Number: 6, Height: 1, ParentHash: start.Hash()}
 	for invalid, expected := range map[*protocol.Header]error{child: ErrUnproven, sibling: ErrReverts, grandchild: ErrReverts, nil: ErrReverts} {
-		evidence := Evidence{Chain: chain, Statements: []*VerifiedStatement{{&chain.GetGenesisEpoch().Hosts[0], 7, grandchild, nil}}, OwnFinal: child, HasOwnAlarm: true, OwnInvalid: invalid}
+		evidence := Evidence{Chain: chain, Statements: []*VerifiedStatement{{Host: &chain.GetGenesisEpoch().Hosts[0], LastNumber: 7, Final: grandchild}}, OwnFinal: child, HasOwnAlarm: true, OwnInvalid: invalid}
 		if err := evidence.CheckLastBlock(protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}); !errors.Is(err, expected) {
 			t.Errorf("with the invalid header %v the error is %v, expected %v", invalid, err, expected)
 		}
@@ -74,7 +74,7 @@ func TestOnlyDescendantsOfTheInvalidBlockMayBeReverted(t *testing.T) {
 	} {
 		evidence := Evidence{Chain: chain, OwnFinal: test.ownFinal, HasOwnAlarm: true, OwnInvalid: invalid}
 		for _, final := range test.finals {
-			evidence.Statements = append(evidence.Statements, &VerifiedStatement{&chain.GetGenesisEpoch().Hosts[0], final.Number, final, nil})
+			evidence.Statements = append(evidence.Statements, &VerifiedStatement{Host: &chain.GetGenesisEpoch().Hosts[0], LastNumber: final.Number, Final: final})
 		}
 		if err := evidence.CheckLastBlock(protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}); !errors.Is(err, test.expected) {
 			t.Errorf("%s: got %v, expected %v", name, err, test.expected)
