@@ -39,8 +39,8 @@ func (e *Evidence) CheckLastBlock(start protocol.Predecessor) error {
 	if err := checkNotReverted(start, e.OwnFinal, isInvalid, "this operator's node"); err != nil {
 		return err
 	}
-	// A host counts with its checkers in the pool that would vote on the next number.
-	epoch, hasStopped := e.Chain.GetEpoch(start.Number+1), map[protocol.PublicKey]bool{}
+	// A host counts if it has the same checker count in the pool that would vote on the next number.
+	epoch, hasStopped := e.Chain.GetEpoch(start.Number+1), map[protocol.Host]bool{}
 	stoppedCount, highestNumber := 0, start.Number
 	for _, statement := range e.Statements {
 		if err := checkNotReverted(start, statement.Final, isInvalid, statement.Host.Name); err != nil {
@@ -48,11 +48,11 @@ func (e *Evidence) CheckLastBlock(start protocol.Predecessor) error {
 		}
 		highestNumber = max(highestNumber, statement.LastNumber)
 		if statement.LastNumber <= start.Number {
-			hasStopped[statement.Host.NodeKey] = true
+			hasStopped[*statement.Host] = true
 		}
 	}
 	for _, host := range epoch.Hosts {
-		if hasStopped[host.NodeKey] {
+		if hasStopped[host] {
 			stoppedCount += int(host.CheckerCount)
 		}
 	}
