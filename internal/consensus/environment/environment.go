@@ -89,16 +89,16 @@ func (e *Environment) GetCurrentEpoch() *membership.Epoch {
 // RaiseKnownNumber records that Chain has the epoch of every number up to number.
 func (e *Environment) RaiseKnownNumber(number uint64) { e.knownNumber = max(e.knownNumber, number) }
 
-// IsEpochKnown reports whether no epoch that Chain lacks can have number.
+// IsEpochKnown reports whether no epoch that Chain lacks can have number. That always holds on a node that follows no epochs.
 func (e *Environment) IsEpochKnown(number uint64) bool {
-	return number <= e.knownNumber || e.Chain.GetLatestEpoch().Record == nil
+	return number <= e.knownNumber || e.Verifications.OnUnknownEpoch == nil
 }
 
 // RequireEpoch is IsEpochKnown for a number in a message of sender. Otherwise the node asks for later epochs, and the
 // caller drops the message: under a wrong epoch, a forged value could pass, and an honest sender could be banned.
 func (e *Environment) RequireEpoch(sender wire.Peer, number uint64) bool {
 	isKnown := e.IsEpochKnown(number)
-	if !isKnown && e.Verifications.OnUnknownEpoch != nil {
+	if !isKnown {
 		e.Verifications.OnUnknownEpoch(sender)
 	}
 	return isKnown
