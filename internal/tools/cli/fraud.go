@@ -23,6 +23,9 @@ import (
 // maxFraudEndpoints bounds the endpoints that fraud list asks. Nodes flood proofs, so one honest node suffices.
 const maxFraudEndpoints = 32
 
+// epochsTimeout bounds the download of the epoch proofs from one endpoint.
+const epochsTimeout = time.Minute
+
 func newFraudCommand() *cobra.Command {
 	return newGroupCommand("fraud", "Verify and list fraud proofs", newFraudVerifyCommand(), newFraudListCommand())
 }
@@ -30,18 +33,16 @@ func newFraudCommand() *cobra.Command {
 func newFraudVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify FILE",
-		Short: "Verify a fraud proof offline, with the genesis file alone",
+		Short: "Verify a fraud proof offline, with the genesis file",
 		Long: "Verify a fraud proof offline. FILE holds the canonical bytes, one proof as the API serves it, or a page of them.\n" +
-			"The exit status is zero only if every proof demonstrates fraud.",
+			"The exit status is zero only if every proof demonstrates fraud. A proof from after epoch 1 needs the proofs of the\n" +
+			"epochs, which come from --endpoints or a running --dir.",
 		Example: "  bucketchain fraud verify proof.json --genesis devnet/genesis.json",
 		Args:    cobra.ExactArgs(1),
 	}
-	output, network := NewOutput(command), &networkFlags{}
-	command.Flags().StringVar(&network.genesisPath, "genesis", "", "genesis `file`")
-	command.Flags().StringVar(&network.directory, "dir", "", "`directory` of a devnet, in place of --genesis")
-	command.MarkFlagsMutuallyExclusive("dir", "genesis")
+	output, network := NewOutput(command), addNetworkFlags(command)
 	command.MarkFlagsOneRequired("dir", "genesis")
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
 		_, chain, err := genesis.Load(network.locateGenesis())
 		if err != nil {
 			return err
@@ -56,7 +57,14 @@ func newFraudVerifyCommand() *cobra.Command {
 		}
 		proofs := make([]api.FraudProof, len(encodings))
 		for index, encoded := range encodings {
-			if proofs[index], err = client.VerifyFraudProof(chain, encoded); err != nil {
+			proofs[index], err = client.VerifyFraudProof(chain, encoded)
+			if errors.Is(err, protocol.ErrUnknownEpoch) {
+				if chain, err = network.fetchEpochs(command.Context(), chain); err != nil {
+					return fmt.Errorf("%s: proof %d names a later epoch than %d: %w", arguments[0], index+1, chain.GetLatestEpoch().Index, err)
+				}
+				proofs[index], err = client.VerifyFraudProof(chain, encoded)
+			}
+			if err != nil {
 				return fmt.Errorf("%s: proof %d of %d demonstrates no fraud: %w", arguments[0], index+1, len(proofs), err)
 			}
 		}
@@ -91,6 +99,20 @@ func newFraudListCommand() *cobra.Command {
 		return printFraudProofs(output, proofs)
 	}
 	return command
+}
+
+// fetchEpochs returns chain with the epochs of the first endpoint that proves a later one.
+func (f *networkFlags) fetchEpochs(ctx context.Context, chain *protocol.Chain) (*protocol.Chain, error) {
+	endpoints, err := f.listEndpoints()
+	for _, url := range endpoints[:min(len(endpoints), maxFraudEndpoints)] {
+		requestContext, cancel := context.WithTimeout(ctx, epochsTimeout)
+		extended, fetchErr := client.FetchEpochs(requestContext, chain, client.NewEndpoint(url, nil))
+		if cancel(); extended.GetLatestEpoch().Index > chain.GetLatestEpoch().Index {
+			return extended, nil
+		}
+		err = cmp.Or(err, fetchErr)
+	}
+	return chain, cmp.Or(err, errors.New("no endpoint has one"))
 }
 
 // collectFraudProofs returns one verified proof for each header and bucket, and the error of each endpoint asked.

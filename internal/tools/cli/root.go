@@ -34,6 +34,7 @@ func NewRootCommand() *cobra.Command {
 		newOddsCommand(),
 		newProducerCommand(),
 		newWalletCommand(),
+		newStakeCommand(),
 		newFraudCommand(),
 		newBenchCommand(),
 		newAuditCommand(),

@@ -20,7 +20,8 @@ func newWalletVerifyCommand() *cobra.Command {
 		Long: "Verify a receipt offline. The exit status is zero only if the receipt is genuine, the transfer executed,\n" +
 			"and it matches --to, --amount, --memo and --id where they are given. An earlier order's receipt would match\n" +
 			"--to and --amount alone, so they need --memo, --id or --any-order. With --id alone, the receipt's memo must be\n" +
-			"empty or that ID, because another memo could name a second order.",
+			"empty or that ID, because another memo could name a second order. A receipt of an epoch that the wallet has\n" +
+			"not seen needs --endpoints or a running --dir once.",
 		Example: "  bucketchain wallet verify receipt.bin --genesis devnet/genesis.json --to-test-account 1 --amount 250 --id order-1",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -70,6 +71,14 @@ func (f *walletNetworkFlags) verifyReceiptFile(ctx context.Context, content []by
 		return nil, nil, err
 	}
 	receipt, err := lightClient.VerifyReceipt(encoded)
+	if errors.Is(err, protocol.ErrUnknownEpoch) && len(config.Endpoints) == 0 && !hasMoved {
+		if config.Endpoints, err = f.listEndpoints(); err != nil {
+			return nil, nil, fmt.Errorf("the receipt names an epoch that this wallet must fetch once: %w", err)
+		}
+		if lightClient, err = f.openStore(ctx, config); err == nil {
+			receipt, err = lightClient.VerifyReceipt(encoded)
+		}
+	}
 	if err != nil {
 		return nil, nil, err
 	}
