@@ -38,6 +38,8 @@ type Options struct {
 	RetryTimeout time.Duration
 	// PrintProgress may be nil.
 	PrintProgress func(format string, arguments ...any)
+
+	epochs *epochFetcher
 }
 
 type auditor struct {
@@ -73,6 +75,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if options.PrintProgress == nil {
 		options.PrintProgress = func(string, ...any) {}
 	}
+	followEpochs(ctx, &options)
 	a := &auditor{Options: options, report: newReport(), requestSlots: make(chan struct{}, maxRequestCount)}
 	err := a.run(ctx)
 	if err != nil {

@@ -67,6 +67,7 @@ func Follow(ctx context.Context, options FollowOptions) (err error) {
 		tasks.Wait()
 		err = cmp.Or(store.Close(), err)
 	}()
+	followEpochs(ctx, &options.Options)
 	findings := &findingSet{chain: options.Chain, store: store, logger: options.Logger, fail: stop}
 	f := newFollower(&options, findings)
 	if err := cmp.Or(findings.loadFindings(options.Metrics), f.openLedger(ctx, options.SnapshotDirectory)); err != nil {

@@ -72,15 +72,18 @@ func (s *sourceSet) decodeHeader(encoded []byte) (*protocol.Header, error) {
 }
 
 // verifyHeader returns the header of a certificate. It checks the signatures only if that header is new.
-func (s *sourceSet) verifyHeader(encoded []byte) (*protocol.Header, error) {
+func (s *sourceSet) verifyHeader(ctx context.Context, endpoint *source, encoded []byte) (*protocol.Header, error) {
 	header, err := s.decodeHeader(encoded)
 	if err != nil {
 		return nil, err
 	}
 	if known, _ := s.headers.Get(header.Number); known == nil || *known != *header {
-		if _, err := s.verifier.VerifyCertificate(encoded); err != nil {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		if _, err := s.verifier.ForEndpoint(ctx, endpoint.Endpoint).VerifyCertificate(encoded); err != nil {
 			return nil, err
 		}
+		s.epochs.adoptChain(s.verifier.GetChain())
 		s.headers.Add(header.Number, header)
 	}
 	return header, nil
@@ -127,7 +130,7 @@ func (s *sourceSet) readBlock(ctx context.Context, endpoint *source, number uint
 		if err != nil {
 			return nil, err
 		}
-		if header, err = s.verifyHeader(answer.Certificate); err != nil {
+		if header, err = s.verifyHeader(ctx, endpoint, answer.Certificate); err != nil {
 			return nil, err
 		}
 	}

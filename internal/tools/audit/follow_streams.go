@@ -55,7 +55,7 @@ func (r *streamReader) readStream(ctx context.Context, endpoint *source) error {
 		case "":
 			return r.readStoredRecords(ctx, endpoint)
 		case api.EventCertificate:
-			return handleEvent(event, r.addCertificate)
+			return handleEvent(event, func(served api.Certificate) error { return r.addCertificate(ctx, endpoint, served) })
 		case api.EventEvidence:
 			return handleEvent(event, r.addEvidence)
 		case api.EventFraudProof:
@@ -97,7 +97,7 @@ func (r *streamReader) readStoredRecords(ctx context.Context, endpoint *source) 
 	if err != nil {
 		return err
 	}
-	return r.addCertificate(*latest)
+	return r.addCertificate(ctx, endpoint, *latest)
 }
 
 func readPages[P, T any](ctx context.Context, list func(context.Context, string) (*P, error), split func(*P) ([]T, string), add func(T) error) error {
@@ -117,8 +117,8 @@ func readPages[P, T any](ctx context.Context, list func(context.Context, string)
 	return nil
 }
 
-func (r *streamReader) addCertificate(served api.Certificate) error {
-	_, err := r.verifyHeader(served.Certificate)
+func (r *streamReader) addCertificate(ctx context.Context, endpoint *source, served api.Certificate) error {
+	_, err := r.verifyHeader(ctx, endpoint, served.Certificate)
 	return err
 }
 
@@ -130,7 +130,7 @@ func (r *streamReader) verifyRecord(encoded []byte, record protocol.Encodable, a
 	}
 	err := protocol.Decode(encoded, record)
 	if err == nil {
-		if err = accept(); err == nil {
+		if err = withEpochs(&r.Options, func(protocol.Encodable) error { return accept() })(record); err == nil {
 			r.accepted.Add(key, struct{}{})
 		}
 	}

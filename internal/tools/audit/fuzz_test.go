@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
@@ -45,7 +46,7 @@ func FuzzStreamEventsNameNoHonestMember(f *testing.F) {
 	f.Add(protocol.Encode(&protocol.Evidence{Kind: protocol.EvidenceDoubleSeal, Headers: [2]protocol.SealedHeader{*block.Sealed, *block.Sealed}}))
 	f.Add(protocol.Encode(network.ConfirmList(network.ProposeList(0, 0, payment))))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_ = reader.addCertificate(api.Certificate{Certificate: data})
+		_ = reader.addCertificate(t.Context(), &source{Endpoint: client.NewEndpoint("", nil)}, api.Certificate{Certificate: data})
 		_ = reader.addFraudProof(api.FraudProof{Proof: data})
 		_ = reader.addEvidence(api.Evidence{Evidence: data})
 		_ = reader.addList(api.InclusionList{List: data})

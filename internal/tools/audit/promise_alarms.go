@@ -19,9 +19,9 @@ type provenAlarm struct {
 
 // verifyAlarm returns nil unless the evidence of served proves a violation. isAccused reports whether a verified fraud
 // proof names a header.
-func verifyAlarm(chain *protocol.Chain, served *api.Alarm, isAccused func(headerHash protocol.Hash) bool) *provenAlarm {
+func verifyAlarm(options *Options, served *api.Alarm, isAccused func(headerHash protocol.Hash) bool) *provenAlarm {
 	evidence, err := finality.DecodeEvidence(served)
-	if err != nil || evidence.Verify(chain) != nil {
+	if err != nil || withEpochs(options, evidence.Verify)(options.Chain) != nil {
 		return nil
 	}
 	if missed := evidence.MissedDeadline; missed != nil {
@@ -46,7 +46,7 @@ func (a *auditor) checkAlarms(context.Context) error {
 		if node.status.Alarm == nil {
 			continue
 		}
-		proven := verifyAlarm(a.Chain, node.status.Alarm, func(hash protocol.Hash) bool { return a.accused[hash] })
+		proven := verifyAlarm(&a.Options, node.status.Alarm, func(hash protocol.Hash) bool { return a.accused[hash] })
 		if proven == nil {
 			a.unprovenAlarmErr = fmt.Errorf("%w: %s claims an alarm that the audit cannot verify: %.300q", ErrUnavailable, node.URL, node.status.Alarm.Reason)
 		} else if !isReported[proven.description] {

@@ -36,10 +36,10 @@ func (a *auditor) checkFraudProofs(ctx context.Context) error {
 	lowestHostHeights := map[*node]uint64{}
 	visit := func(node *node, page *api.FraudProofPage) string {
 		for _, served := range page.FraudProofs {
-			proof, err := proofs.add(served.Proof, func(proof *protocol.FraudProof) error {
+			proof, err := proofs.add(served.Proof, withEpochs(&a.Options, func(proof *protocol.FraudProof) error {
 				_, err := a.Chain.VerifyFraudProof(proof)
 				return err
-			})
+			}))
 			if a.checkServedData(node, "fraud proof", err) && proof.IsSealed {
 				a.report.update(func() {
 					block := voidedBlock{proof.Header.Height, cmp.Or(proof.Parent, &proof.Named.Header).Number}

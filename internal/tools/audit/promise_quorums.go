@@ -16,7 +16,7 @@ type certificateSet = verifiedSet[protocol.Certificate, *protocol.Certificate]
 
 // checkCertificate returns nil if source presents a block as final without its quorums.
 func (a *auditor) checkCertificate(source string, data []byte) *protocol.Certificate {
-	certificate, err := a.certificates.add(data, a.Chain.VerifyCertificate)
+	certificate, err := a.certificates.add(data, withEpochs(&a.Options, a.Chain.VerifyCertificate))
 	a.report.check(PromiseQuorums, err == nil, "%s presents an invalid certificate: %v", source, err)
 	return certificate
 }

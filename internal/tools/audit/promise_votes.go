@@ -117,7 +117,7 @@ func (a *auditor) collectEvidence(ctx context.Context) map[uint64][]*protocol.Ev
 	sample, _ := a.splitSample()
 	visitPages(ctx, a, sample, (*client.Endpoint).ListEvidence, func(node *node, page *api.EvidencePage) string {
 		for _, served := range page.Evidence {
-			_, err := verified.add(served.Evidence, a.Chain.VerifyEvidence)
+			_, err := verified.add(served.Evidence, withEpochs(&a.Options, a.Chain.VerifyEvidence))
 			a.checkServedData(node, "evidence", err)
 		}
 		return page.NextCursor
