@@ -16,6 +16,8 @@ const offerGap = 150 * time.Millisecond
 // adversary is every producer at once. It seals any header, learns every honest signature from the observer, and
 // chooses what each host sees and when. This file delivers; adversary_blocks.go chooses what to seal.
 type adversary struct {
+	// records holds the results of the adversary's updates.
+	records []*protocol.EpochRecord
 	*simulation
 	ports []*port
 	// positions holds every parent and height that some certificate or void certificate allows.
@@ -62,6 +64,9 @@ func startAdversary(s *simulation) *adversary {
 	}
 	a.addPosition(s.observer.getHead(), nil)
 	s.repeat(offerGap, a.repeatOffers)
+	if s.hasShortEpochs() {
+		s.repeat(updateGap, a.proposeUpdate)
+	}
 	return a
 }
 
@@ -134,7 +139,10 @@ func (a *adversary) chooseListSet(o *offer) protocol.ListSet {
 	}
 	var hashes []protocol.Hash
 	for _, l := range a.observer.certifiedLists {
-		isDue := a.chain.GetGenesisEpoch().IsListAllowed(l.proposal.Slot, o.getHeader().Number)
+		isDue := a.chain.IsListAllowed(l.proposal.Slot, o.getHeader().Number)
+		if a.chain.GetEpoch(o.getHeader().Number+a.chain.GetDepth()).Index > 1 && a.isAttacking() && o.sendCount < 4 {
+			isDue = a.chain.GetGenesisEpoch().IsListAllowed(l.proposal.Slot, o.getHeader().Number) // The first sets ignore the boundary.
+		}
 		if isDue && (!isCensoring || a.drawChance(0.2)) || isCensoring && a.drawChance(0.02) && len(hashes) == 0 {
 			hashes = append(hashes, l.hash)
 		}
@@ -180,6 +188,8 @@ func (a *adversary) handleMessage(p *port, sender wire.Peer, message wire.Messag
 				p.Send(&wire.CertifiedList{List: *l.certified}, sender)
 			}
 		}
+	case *wire.ApprovedEpochRequest:
+		a.sendApproval(p, sender, m.EpochHash)
 	case *wire.FinalRequest:
 		if number := a.observer.getFinalNumber(); !a.isAttacking() && m.Number <= number && number > 0 {
 			if m.Number > 0 {

@@ -26,6 +26,8 @@ type position struct {
 	// void is the void certificate of the previous height, or nil if that height is the parent's.
 	void      *protocol.VoidCertificate
 	sealCount int
+	// announcement, if not zero, is the next_epoch_hash of the next seal.
+	announcement protocol.Hash
 }
 
 func (p *position) getHeight() uint64 {
@@ -84,6 +86,9 @@ func (a *adversary) sealAt(target *position) {
 	}
 	if a.script != nil {
 		a.sealScripted(target)
+		return
+	}
+	if a.attackRate > 0 && len(a.records) > 0 && a.drawChance(0.4) && a.sealWithRefusedAnnouncement(target) {
 		return
 	}
 	if a.attackRate > 0 && a.drawChance(0.7) && a.sealWithForgedParent(target) {
@@ -202,7 +207,7 @@ func (a *adversary) seal(target *position, named *protocol.Certificate, skipCoun
 	}
 	parent := target.parent.getHeader()
 	o, height, number := a.observer, target.getHeight()+skipCount, parent.Number+1
-	listed := o.getListedTransfers(named)
+	listed := o.getListedTransfers(parent, named)
 	if len(listed) > 0 && a.isAttacking() && a.censors && a.drawChance(0.3) {
 		forgery = &byzantine.Forgeries[len(byzantine.Forgeries)-1]
 	}
@@ -219,6 +224,7 @@ func (a *adversary) seal(target *position, named *protocol.Certificate, skipCoun
 	assertSuccess(err)
 	timestampMS := max(uint64(a.scheduler.Now().UnixMilli()), parent.TimestampMS) + uint64(target.sealCount)
 	header := a.chain.NewHeader(parent, named, height, timestampMS, execution.Descriptors)
+	header.NextEpochHash = cmp.Or(header.NextEpochHash, target.announcement, a.findAnnouncement(number, true))
 	o.addBody(input.Transfers, execution)
 	o.certificates[named.Hash()] = named
 	sealed := &offer{

@@ -91,6 +91,7 @@ func (o *observer) assembleQuorumSignature(message []byte) *protocol.QuorumSigna
 func (o *observer) observeVote(host *node, b *block, setHash protocol.Hash, draw uint32, checkers []uint32) {
 	o.checkSingleVote(host, b)
 	o.checkVotedBuckets(host, b, draw, checkers)
+	o.checkVotedAnnouncement(host, b)
 	b.voters, b.votedDrawCount = b.voters|1<<host.peer, max(b.votedDrawCount, draw+1)
 	if !slices.Contains(b.votedSets, setHash) {
 		b.votedSets = append(b.votedSets, setHash)
@@ -126,6 +127,7 @@ func (o *observer) acceptCertificate(b *block, certificate *protocol.Certificate
 	}
 	o.count(counterFinalBlock)
 	o.finalBlocks = append(o.finalBlocks, b)
+	o.followEpochs(b)
 	for _, l := range o.certifiedLists {
 		if l.isBinding && l.anchor+protocol.ListDeadlineOffset == o.getFinalNumber() {
 			o.checkInclusion(l)
@@ -191,6 +193,7 @@ func (o *observer) observeConfirmation(host *node, fields []byte) {
 		anchor = binary.BigEndian.Uint64(encoded)
 	}
 	l.confirmers |= 1 << host.peer
+	o.checkListEpoch(l, anchor+protocol.ListDeadlineOffset)
 	o.checkConfirmationWithoutRecord(host, l)
 	if (!l.isBinding || anchor < l.anchor) && o.assembleQuorumSignature(o.chain.BuildConfirmationMessage(l.hash, anchor)) != nil {
 		o.writeTrace("inclusion list: slot %d, anchor %d, hash %.6s", l.proposal.Slot, anchor, l.hash)

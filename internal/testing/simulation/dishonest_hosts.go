@@ -81,6 +81,13 @@ func (d *dishonestHosts) handleMessage(signer *byzantine.Signer, sender wire.Pee
 		answer, checkers := d.forgeAnswer(0), d.chain.GetGenesisEpoch().AppendCheckers(nil, positions.GetHostIndex(d.chain, signer.Self))
 		signature := d.Sign(d.chain.BuildSurveyMessage(m.Root, survey.HashClaims(answer, m.SharedLists)), checkers)
 		signer.Network.Send(&wire.SurveyAnswer{RoundID: m.RoundID, Answer: *answer, Signature: signature}, sender)
+	case *wire.UpdateProposal:
+		if state := d.observer.observeUpdate(&m.Update); state != nil {
+			hash, checkers := state.Record.Hash(), d.chain.GetGenesisEpoch().AppendCheckers(nil, positions.GetHostIndex(d.chain, signer.Self))
+			signer.Network.Send(&wire.UpdateSignature{EpochHash: hash, Signature: d.Sign(protocol.BuildApprovalMessage(d.chain.ID, hash), checkers)}, sender)
+		}
+	case *wire.EpochStateRequest:
+		signer.Network.Send(&wire.EpochStatePart{Index: m.Index, Offset: m.Offset, Size: 1, Data: []byte{0}}, sender)
 	case *wire.ClockQuery:
 		signer.Network.Send(d.forgeClockAnswer(), sender)
 	case *wire.SealQuery:

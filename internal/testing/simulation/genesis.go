@@ -86,6 +86,9 @@ func openVersion3Chain(spec protocol.Spec, hosts []protocol.Host, epochDuration 
 		spec.Producers[index].SealShareKey = keys[index]
 	}
 	spec.RegistryHash, spec.SealKey = protocol.HashRegistry(genesis.CheckerKeys), keys[0]
+	if epochDuration <= maxShortEpochDuration { // The first update is due at once.
+		spec.TimestampMS -= uint64(epochDuration.Milliseconds())
+	}
 	spec.Epochs = testchain.NewEpochSettings(&spec, epochDuration)
 	spec.Epochs.BondAmount, genesis.Spec = bondAmount, spec
 	chain, err := genesis.Open()

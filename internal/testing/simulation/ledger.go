@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -104,13 +105,13 @@ func (o *observer) findFault(b *block) error {
 	return b.fault
 }
 
-// getListedTransfers returns the transfers that a block naming certificate must begin with.
-func (o *observer) getListedTransfers(certificate *protocol.Certificate) []protocol.Transfer {
+// getListedTransfers returns the transfers that a child of parent that names certificate must begin with.
+func (o *observer) getListedTransfers(parent *protocol.Header, certificate *protocol.Certificate) []protocol.Transfer {
 	var proposals []protocol.ListProposal
 	for _, hash := range certificate.ListSet {
 		proposals = append(proposals, *o.lists[hash].proposal)
 	}
-	return o.chain.MergeLists(proposals)
+	return o.chain.BuildListed(parent, proposals)
 }
 
 // getNamedBlock returns the block whose certificate a child of parent must name.
@@ -127,9 +128,10 @@ func (o *observer) replayBlock(header *protocol.Header) (testchain.Accounts, err
 	if err := o.findFault(parent); err != nil {
 		return nil, errInvalidParent
 	}
-	listed := o.getListedTransfers(certificate)
+	listed, expectedHeader := o.getListedTransfers(parent.getHeader(), certificate), o.chain.NewHeader(parent.getHeader(), certificate, header.Height, header.TimestampMS, content.Descriptors)
+	expectedHeader.NextEpochHash = cmp.Or(expectedHeader.NextEpochHash, header.NextEpochHash) // checkVotedAnnouncement covers the first one.
 	switch count := len(content.transfers); {
-	case *header != o.chain.NewHeader(parent.getHeader(), certificate, header.Height, header.TimestampMS, content.Descriptors):
+	case *header != expectedHeader:
 		return nil, errors.New("the header does not match its parent and descriptors")
 	case certificate.Header != *o.getNamedBlock(parent).getHeader():
 		return nil, errors.New("the header names the certificate of a wrong block")

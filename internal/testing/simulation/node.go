@@ -159,7 +159,7 @@ func (n *node) newProcess(network wire.Network) *process {
 	p := &process{loop: &stallingLoop{Loop: s.scheduler.NewLoop(), simulation: s}}
 	p.loop.ClockOffset, p.loop.MaxWorkDelay = n.clockOffset, s.MaxWorkDelay
 	var err error
-	if p.records, err = records.Open(n.disk.database, s.chain, records.NewDefaultRetention()); err == nil {
+	if p.records, err = records.Open(n.disk.database, s.firstChain, records.NewDefaultRetention()); err == nil {
 		handles := s.newHandleMap()
 		p.stateMachine, err = n.newStateMachine(p, handles, translatedNetwork{network, handles.positions})
 		p.translatedHandler = translatedHandler{p.stateMachine.(wire.Handler), handles.handles}
@@ -179,7 +179,7 @@ func (n *node) newStateMachine(p *process, handles *handleMap, network wire.Netw
 	if !n.isProducer() {
 		host := positions.GetHostIndex(s.chain, n.peer)
 		return checker.New(checker.Options{
-			Chain: s.chain, Directory: handles.directory, Index: host, Keys: observedKeys{n}, Loop: p.loop, Network: network, Overlay: handles.overlay, FileSystem: n.disk.files,
+			Chain: s.firstChain, Directory: handles.directory, Index: host, Keys: observedKeys{n}, Loop: p.loop, Network: network, Overlay: handles.overlay, FileSystem: n.disk.files,
 			Database: n.disk.database, Records: p.records, Logger: s.newLogger(n.peer), Random: random, OnFatal: onFatal, Settings: checker.NewDefaultSettings(),
 		})
 	}
@@ -190,7 +190,7 @@ func (n *node) newStateMachine(p *process, handles *handleMap, network wire.Netw
 	settings.SnapshotSyncDistance = choose(s.random, 2, settings.SnapshotSyncDistance)
 	settings.FullProposalBodies = s.drawChance(0.2)
 	return producer.New(producer.Options{
-		Chain: s.chain, Directory: handles.directory, Index: int(n.peer), NodeKey: getNodeKeys()[n.peer], SealKey: observedSealKey{n}, Loop: p.loop, Network: network, Overlay: handles.overlay,
+		Chain: s.firstChain, Directory: handles.directory, Index: int(n.peer), NodeKey: getNodeKeys()[n.peer], SealKey: observedSealKey{n}, Loop: p.loop, Network: network, Overlay: handles.overlay,
 		FileSystem: n.disk.files, Database: n.disk.database, Records: p.records, Logger: s.newLogger(n.peer), Random: random, OnFatal: onFatal,
 		Settings: settings, Policy: observedPolicy{n.policy, s.observer},
 		LoadGenesisState: func() (*state.State, error) { return state.Build(0, newGenesisAccounts().ListLeaves()) },

@@ -35,6 +35,10 @@ type observer struct {
 	certifiedLists []*list
 	voids          map[uint64]*protocol.VoidCertificate
 
+	// epochState is that of the latest announced epoch, and nil before version 3. nextStates holds the results of its valid updates, by epoch hash.
+	epochState *protocol.EpochState
+	nextStates map[protocol.Hash]*protocol.EpochState
+
 	checkedCertificates map[protocol.Hash]bool
 	signedHeaders       map[signerHeight]*block
 	orderingRecords     map[orderingPosition]protocol.Hash
@@ -95,6 +99,7 @@ func newObserver(s *simulation) *observer {
 		simulation: s, dishonestCheckers: protocol.NewBitmap(int(s.chain.GetGenesisEpoch().CheckerCount)), signers: map[string]protocol.Bitmap{},
 		blocks: map[protocol.Hash]*block{}, bodies: map[protocol.Hash]*body{}, certificates: map[protocol.Hash]*protocol.Certificate{},
 		listSets: map[protocol.Hash]protocol.ListSet{}, lists: map[protocol.Hash]*list{}, voids: map[uint64]*protocol.VoidCertificate{},
+		epochState: s.chain.GetFirstEpochState(), nextStates: map[protocol.Hash]*protocol.EpochState{},
 		checkedCertificates: map[protocol.Hash]bool{}, signedHeaders: map[signerHeight]*block{}, orderingRecords: map[orderingPosition]protocol.Hash{},
 		participations: map[signerInstance]*participation{}, allowedReceivers: map[sentMessage]uint64{},
 	}
@@ -148,7 +153,9 @@ func (o *observer) addList(proposal *protocol.ListProposal) *list {
 func (o *observer) observeMessage(sender *node, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.ProposalBody:
-		o.addHeader(&m.Header)
+		if o.addHeader(&m.Header); sender != nil {
+			o.checkOpenedInstance(sender, &m.Header)
+		}
 		if m.Named != nil {
 			o.certificates[m.Named.Hash()] = m.Named
 		}
@@ -190,6 +197,12 @@ func (o *observer) observeMessage(sender *node, message wire.Message) {
 		if sender != nil && sender.process != nil {
 			sender.process.snapshotNumber = max(sender.process.snapshotNumber, m.Number)
 		}
+	case *wire.UpdateProposal:
+		o.observeUpdate(&m.Update)
+	case *wire.EpochStatePart:
+		o.countIf(len(m.Data) > 0, counterStateDownload)
+	case *wire.EpochProofs:
+		o.countIf(len(m.Proofs) > 1, counterSkippedEpochs)
 	case *wire.SnapshotChunk:
 		o.count(counterSnapshotChunk)
 	case *wire.StoredBuckets:
@@ -221,6 +234,8 @@ func (k observedKeys) Sign(message []byte, checkers []uint32) protocol.Signature
 		o.observeVote(k.node, o.blocks[protocol.Hash(fields)], protocol.Hash(fields[64:]), binary.BigEndian.Uint32(fields[96:]), checkers)
 	case "void", "void v3":
 		o.observeVoidVote(k.node, o.blocks[protocol.Hash(fields[8:])])
+	case "approve":
+		o.checkApproval(k.node, protocol.Hash(fields))
 	case "acknowledge":
 		o.observeAcknowledgement(protocol.Hash(fields))
 	case "confirm":

@@ -16,7 +16,7 @@ const (
 )
 
 // checkProgress: after healing, and without an operator, finality resumes, a transfer through a producer and one
-// through a host get receipts, earlier lists reach their deadlines, and every honest node catches up and is ready.
+// through a host get receipts, earlier lists reach their deadlines, a short epoch ends, and every honest node catches up and is ready.
 func (s *simulation) checkProgress() {
 	o, healingTime := s.observer, s.scheduler.Elapsed()
 	healedNumber := o.getFinalNumber()
@@ -39,6 +39,10 @@ func (s *simulation) checkProgress() {
 	s.workload.startProbe(listProbeAccount, false, &isListProbeFinal)
 	s.requireProgress("a transfer through a producer gets no receipt", func() bool { return isDirectProbeFinal })
 	s.requireProgress("a transfer through a host gets no receipt", func() bool { return isListProbeFinal })
+	if s.hasShortEpochs() {
+		announcedIndex := s.chain.GetLatestEpoch().Index
+		s.requireProgress("no further epoch begins", func() bool { return s.chain.GetEpoch(o.getFinalNumber()).Index > announcedIndex })
+	}
 	targetNumber := max(o.getFinalNumber(), healedNumber+protocol.ListDeadlineOffset)
 	s.requireProgress("a node does not catch up", func() bool {
 		return !slices.ContainsFunc(s.nodes, func(n *node) bool {

@@ -41,6 +41,7 @@ const (
 	PromiseDurability     Promise = "durability"
 	PromiseFraudProofs    Promise = "fraud_proofs"
 	PromiseSingleSeal     Promise = "single_seal"
+	PromiseEpochs         Promise = "epochs"
 	PromiseRouting        Promise = "routing"
 	PromiseProgress       Promise = "progress"
 	PromiseNoProcessFault Promise = "no_process_fault"
@@ -74,11 +75,13 @@ type simulation struct {
 	scheduler *looptest.Scheduler
 	random    *rand.Rand
 	scheme    *linearScheme
-	chain     *protocol.Chain
-	network   *wiretest.Network
-	trace     io.Writer
-	result    Result
-	isHealed  bool
+	// chain has every epoch that a final block announces, and advanceChain adds one. firstChain is what a node starts with.
+	chain, firstChain *protocol.Chain
+	advanceChain      func(*protocol.Chain)
+	network           *wiretest.Network
+	trace             io.Writer
+	result            Result
+	isHealed          bool
 	// handleRandom orders the handles of each process. If it is nil, they are the genesis positions.
 	handleRandom *rand.Rand
 	// script is nil if the seed draws the faults.
@@ -109,7 +112,7 @@ type Options struct {
 	BlockInterval time.Duration
 	// PipelineDepth is the chain's pipeline_depth. 0 selects protocol version 1.
 	PipelineDepth uint32
-	// EpochDuration selects protocol version 3 unless it is 0. It needs a PipelineDepth.
+	// EpochDuration selects protocol version 3 unless it is 0. It needs a PipelineDepth. Up to 10 s, a run lasts several epochs.
 	EpochDuration time.Duration
 	// HasLeaves selects a network in which most hosts are leaves.
 	HasLeaves bool
@@ -167,12 +170,18 @@ func (s *simulation) start(seed uint64, options Options) {
 		s.MaxFaultPhaseBlocks = s.MaxFaultPhaseBlocks * uint64(s.Parameters.BlockIntervalMS) / uint64(intervalMS)
 		s.Parameters.BlockIntervalMS = intervalMS
 	}
+	if isShort := options.EpochDuration > 0 && options.EpochDuration <= maxShortEpochDuration; isShort && s.script != nil {
+		options.EpochDuration = time.Hour // A script has its own timing.
+	} else if isShort {
+		s.prepareShortEpochs(options.EpochDuration)
+	}
 	if s.script != nil {
 		s.script.prepareScenario(s.scenario)
 	}
 	s.writeTrace("scenario %+v", *s.scenario)
 	s.scheme = newLinearScheme(s.random, int(s.Parameters.CheckerCount), s.ProducerCount)
-	s.chain = newChain(seed, s.scenario, s.scheme, options.EpochDuration)
+	s.firstChain = newChain(seed, s.scenario, s.scheme, options.EpochDuration)
+	s.chain, s.advanceChain = protocol.NewLiveChain(s.firstChain)
 	s.moneyMutation = options.moneyMutation
 	s.observer = newObserver(s)
 	s.startNetwork()

@@ -1,0 +1,92 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/positions"
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+const (
+	// updateGap is the mean time between two of the adversary's updates, each from a random producer.
+	updateGap = 500 * time.Millisecond
+	// rushedLead is how far ahead the timestamp of a rushed update is.
+	rushedLead = time.Hour
+)
+
+// proposeUpdate sends an update of the head to the hosts. An attacker sometimes rushes it, or shows it to only some.
+func (a *adversary) proposeUpdate() {
+	o, epoch := a.observer, a.chain.GetLatestEpoch()
+	head, table, timestamp := o.getHead(), &o.epochState.Table, a.scheduler.Now()
+	if a.isAttacking() && a.drawChance(0.1) {
+		timestamp = timestamp.Add(rushedLead)
+	}
+	if o.getFinalNumber() < epoch.FirstNumber || timestamp.Before(epochs.GetDueTime(epoch)) {
+		return
+	}
+	noBonds := protocol.NewBitmap(len(table.Bonds))
+	update := &protocol.Update{
+		FirstNumber: o.getFinalNumber() + 2*epoch.Configuration.GetLead() - a.random.Uint64N(4), TimestampMS: uint64(timestamp.UnixMilli()), Snapshot: *head.certificates[0],
+		Deposits: o.listDeposits()[table.DepositCount:], Exiting: noBonds, Alive: noBonds, Guilty: noBonds, Suspected: noBonds,
+	}
+	update.Multiproof = trie.BuildMultiproof(head.accounts.ListLeaves(), protocol.ListUpdateKeys(a.chain.ID, update.Deposits))
+	receivers := positions.ListHosts(a.chain)
+	if a.isAttacking() {
+		receivers = filterPeers(receivers, a.drawPeerSet(choose(a.random, 0.3, 0.6, 1)))
+	}
+	a.records = append(a.records, &o.observeUpdate(update).Record)
+	a.choosePort().Send(&wire.UpdateProposal{Update: *update}, receivers...)
+}
+
+// listDeposits returns the executed deposits of the final blocks.
+func (o *observer) listDeposits() (deposits []protocol.Transfer) {
+	for _, final := range o.finalBlocks[1:] {
+		content := o.bodies[final.getHeader().DescriptorRoot]
+		for index := range content.transfers {
+			if content.transfers[index].Kind() == protocol.KindDeposit && content.Results[index] == protocol.ResultExecuted {
+				deposits = append(deposits, content.transfers[index])
+			}
+		}
+	}
+	return deposits
+}
+
+// findAnnouncement returns the hash of the latest record of the epoch of number that hosts must accept there, or must refuse, or zero.
+func (a *adversary) findAnnouncement(number uint64, isAcceptable bool) protocol.Hash {
+	epoch := a.chain.GetEpoch(number)
+	for index := len(a.records) - 1; index >= 0 && a.records[index].PreviousHash == epoch.RegistryHash && epoch == a.chain.GetLatestEpoch(); index-- {
+		if record := a.records[index]; isAcceptable == (epoch.CanAnnounce(record, number) && a.observer.assembleApproval(record) != nil) {
+			return record.Hash()
+		}
+	}
+	return protocol.Hash{}
+}
+
+// sealWithRefusedAnnouncement seals a child of the head that announces an epoch too late, or without an approval.
+// An honest child follows later, so that the run goes on.
+func (a *adversary) sealWithRefusedAnnouncement(target *position) bool {
+	parent := target.parent.getHeader()
+	if target.parent != a.observer.getHead() || parent.NextEpochHash != (protocol.Hash{}) {
+		return false
+	}
+	if target.announcement = a.findAnnouncement(parent.Number+1, false); target.announcement == (protocol.Hash{}) {
+		return false
+	}
+	a.count(counterRefusedAnnouncement)
+	a.sealChild(target, nil)
+	target.announcement = protocol.Hash{}
+	a.scheduler.After(4*offerGap, func() { a.sealChild(target, nil) })
+	return true
+}
+
+// sendApproval answers a request, if the signatures so far make an approval. The adversary serves no proof and no state.
+func (a *adversary) sendApproval(p *port, host wire.Peer, hash protocol.Hash) {
+	if state := a.observer.nextStates[hash]; state != nil {
+		if approved := a.observer.assembleApproval(&state.Record); approved != nil {
+			p.Send(approved, host)
+		}
+	}
+}
