@@ -42,7 +42,7 @@ func TestOnlyABackupRecoversBlocksThatTheHostsHaveLost(t *testing.T) {
 	directory, producer, host := startPaidDevnet(t)
 	waitForNumber(t, host.APIURL, waitForNumber(t, producer.APIURL, 0)+5)
 	killNode(t, host)
-	requireSuccess(t, os.RemoveAll(filepath.Join(host.DataDirectory, "database"))) // deletes the payment's bucket and certificate
+	requireSuccess(t, os.RemoveAll(filepath.Join(host.DataDirectory, "segments"))) // deletes the payment's bucket and certificate
 	startBinary(t, host.Command[1:]...)
 	waitForNumber(t, host.APIURL, waitForNumber(t, producer.APIURL, 0)+5)
 	checkOnlyABackupRecovers(t, directory, producer)

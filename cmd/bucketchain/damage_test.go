@@ -111,29 +111,34 @@ func checkChangedBits(t *testing.T, node devnet.Node, paths []string) {
 				requireSuccess(t, os.WriteFile(filepath.Join(node.DataDirectory, name), content, 0o600))
 				answers, log = readIsolatedNode(t, node, paths)
 			}
-			if err := compareStoredAnswers(answers, expected, strings.HasSuffix(name, ".sst")); err != nil {
+			if err := compareStoredAnswers(answers, expected, isSegment(name)); err != nil {
 				t.Fatalf("offset %d of %d in %s: %v\n%s", offset, len(content), name, err, log)
 			}
 		}
 		return nil
 	}))
+	requireSuccess(t, errors.Join(os.RemoveAll(node.DataDirectory), os.CopyFS(node.DataDirectory, backup), os.RemoveAll(filepath.Join(node.DataDirectory, "database"))))
+	if answers, log := readIsolatedNode(t, node, paths); compareStoredAnswers(answers, expected, false) != nil {
+		t.Fatalf("without database/: %v\n%s", compareStoredAnswers(answers, expected, false), log)
+	}
 }
 
 func isRefusalDocumented(name string) bool {
-	isLog := strings.HasSuffix(name, ".log") && !strings.HasPrefix(name, "database/")
-	return !isLog && !strings.HasSuffix(name, ".sst") && !strings.HasPrefix(name, "index-")
+	return !strings.HasSuffix(name, ".log") && !strings.HasPrefix(name, "database/") && !isSegment(name) && !strings.HasPrefix(name, "index-")
 }
 
-// compareStoredAnswers requires that each answer is the expected one or reports missing data. Only a damaged table may
-// lose data, that of one 4 KB data block. The blocks after a lost one are not_ready until a peer supplies it.
-func compareStoredAnswers(answers, expected map[string]storedAnswer, isTableDamaged bool) error {
-	const maxLostCount = 24
+func isSegment(name string) bool { return strings.HasPrefix(name, "segments/") }
+
+// compareStoredAnswers requires that each answer is the expected one or reports missing data. Only a damaged segment may
+// lose data, that of one write. The blocks after a lost one are not_ready until a peer supplies it.
+func compareStoredAnswers(answers, expected map[string]storedAnswer, isSegmentDamaged bool) error {
+	const maxLostCount = 2
 	var lost []string
 	for path, intact := range expected {
 		switch answer := answers[path]; {
 		case intact.status != http.StatusOK || answer == intact:
-		case answer.status == http.StatusServiceUnavailable && (isTableDamaged || strings.HasPrefix(path, "/v1/transactions/")):
-		case isTableDamaged && (answer.status == http.StatusGone || answer.status == http.StatusNotFound && strings.HasPrefix(path, "/v1/certificates/")):
+		case answer.status == http.StatusServiceUnavailable && (isSegmentDamaged || strings.HasPrefix(path, "/v1/transactions/")):
+		case isSegmentDamaged && (answer.status == http.StatusGone || answer.status == http.StatusNotFound && strings.HasPrefix(path, "/v1/certificates/")):
 			lost = append(lost, path)
 		default:
 			return fmt.Errorf("%s is %v, expected %v", path, answer, intact)

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/internal/node"
-	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/platform/storage/segmentdb"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 )
@@ -23,7 +23,7 @@ func readStoredData(t *testing.T, path string) map[string]string {
 			content[entry.Name()] = readFile(t, filepath.Join(path, entry.Name()))
 		}
 	}
-	database, err := storage.OpenDatabase(filepath.Join(path, "database"), storage.HostProfile, slog.New(slog.DiscardHandler))
+	database, err := segmentdb.OpenWithoutMigration(path, slog.New(slog.DiscardHandler))
 	requireSuccess(t, err)
 	defer database.Close()
 	requireSuccess(t, database.Scan(nil, nil, func(key, value []byte) bool {
@@ -52,6 +52,9 @@ func TestPredecessorDataOfEveryReleaseIsNotConverted(t *testing.T) {
 			}
 			if !maps.Equal(readStoredData(t, path), expected) {
 				t.Errorf("%s of %s has changed", name, archive)
+			}
+			if segments, _ := filepath.Glob(filepath.Join(path, "segments*")); segments != nil {
+				t.Errorf("%s of %s was migrated to %q", name, archive, segments)
 			}
 		}
 	}

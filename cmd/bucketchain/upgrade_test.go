@@ -15,7 +15,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
-	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/platform/storage/segmentdb"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -86,7 +86,7 @@ func checkStoredBucket(t *testing.T) {
 	requireSuccess(t, protocol.Decode(encoded, &receipt))
 	_, chain, err := genesis.Load("network/genesis.json")
 	requireSuccess(t, err)
-	database, err := storage.OpenDatabase("network/host-0/data/database", storage.HostProfile, slog.New(slog.DiscardHandler))
+	database, err := segmentdb.Open("network/host-0/data", segmentdb.HostProfile, slog.New(slog.DiscardHandler))
 	requireSuccess(t, err)
 	defer database.Close()
 	store, err := bucketstore.Open(chain, database, bucketstore.Limits{})

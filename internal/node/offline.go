@@ -18,6 +18,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/platform/storage/segmentdb"
 	"github.com/sitarapay/bucketchain/internal/producer"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/succession"
@@ -26,7 +27,7 @@ import (
 
 // CheckDataDirectory returns an error unless a node has run in the data directory at path.
 func CheckDataDirectory(path string) error {
-	if _, err := os.Stat(filepath.Join(path, databaseDirectoryName)); err != nil {
+	if err := segmentdb.CheckExistence(path); err != nil {
 		return fmt.Errorf("no node has run in the data directory %s (%w)", path, err)
 	}
 	return nil
@@ -84,7 +85,7 @@ func readDatabaseFinality(path string, chain *protocol.Chain) (stored StoredFina
 	if err := CheckDataDirectory(path); err != nil {
 		return stored, err
 	}
-	database, err := storage.OpenDatabase(filepath.Join(path, databaseDirectoryName), storage.HostProfile, slog.Default())
+	database, err := segmentdb.OpenWithoutMigration(path, slog.Default())
 	if err != nil {
 		return stored, fmt.Errorf("%w; the node must be stopped", err)
 	}

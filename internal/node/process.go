@@ -21,9 +21,8 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/platform/storage/segmentdb"
 )
-
-const databaseDirectoryName = "database"
 
 // network is the mesh, or a gateway's upstreams.
 type network interface {
@@ -90,17 +89,17 @@ func (p *process) openStorage(role api.Role) (err error) {
 		return err
 	}
 	p.closers = append(p.closers, p.directory)
-	profile := storage.HostProfile
+	profile := segmentdb.HostProfile
 	if role != api.RoleChecker {
-		profile = storage.ProducerProfile
+		profile = segmentdb.ProducerProfile
 	}
 	if p.descriptors, err = getDescriptorBudget(0); err != nil { // openListeners subtracts the sockets
 		return err
 	}
 	profile.MaxOpenFiles = p.descriptors.database
-	// Nodes write at the same rate. With equal MemTableSize values, they would all flush during the same block.
-	profile.MemTableSize -= rand.Uint64N(profile.MemTableSize / 3)
-	database, err := storage.OpenDatabase(p.directory.GetPath(databaseDirectoryName), profile, p.logger)
+	// Nodes write at the same rate. With equal sizes, they would all start a segment during the same block.
+	profile.SegmentSize -= rand.Int64N(profile.SegmentSize / 3)
+	database, err := segmentdb.Open(p.config.DataDirectory, profile, p.logger)
 	if err != nil {
 		return err
 	}

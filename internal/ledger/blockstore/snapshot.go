@@ -77,7 +77,7 @@ func (s *Store) LoadState(loadGenesisState func() (*state.State, error), verify 
 			err = s.checkState(accounts, &certificate.Header)
 		}
 	} else if err != nil && s.Archive {
-		err = fmt.Errorf("%w; if that file is damaged, move only it away, because database/ holds this archive's history", err)
+		err = fmt.Errorf("%w; if that file is damaged, move only it away, because segments/ holds this archive's history", err)
 	}
 	if err != nil {
 		return nil, Progress{}, fmt.Errorf("loading the state: %w", err)

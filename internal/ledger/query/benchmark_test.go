@@ -26,6 +26,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/platform/storage/segmentdb"
 	"github.com/sitarapay/bucketchain/internal/serving/httpserver"
 	"github.com/sitarapay/bucketchain/internal/serving/service/servicetest"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
@@ -210,9 +211,9 @@ func BenchmarkHistory(b *testing.B) {
 	logger := slog.New(slog.DiscardHandler)
 	directory := requireValue(storage.OpenDirectory(cmp.Or(*dataDirectory, b.TempDir()), "benchmark"))
 	defer directory.Close()
-	profile := storage.ProducerProfile
+	profile := segmentdb.ProducerProfile
 	profile.MaxOpenFiles = 16_384 // that of a node whose limit on open files is at least 131,072
-	database := requireValue(storage.OpenDatabase(directory.GetPath("database"), profile, logger))
+	database := requireValue(segmentdb.Open(directory.GetPath(""), profile, logger))
 	defer database.Close()
 	store := requireValue(blockstore.Open(blockstore.Config{Chain: network.Chain, Database: database, FileSystem: directory, Logger: logger}))
 	defer store.Close()

@@ -17,8 +17,8 @@ import (
 const (
 	lockFileName   = "lock"
 	formatFileName = "format"
-	// formatVersion 1 has the same files. Release 0.2.0 opens only that version, and must not write to data of a later release.
-	formatVersion = 2
+	// formatVersion 1 and 2 kept the database's values in Pebble. A release refuses any version above its own.
+	formatVersion = 3
 )
 
 var (
@@ -54,6 +54,9 @@ func OpenDirectory(path, role string) (*Directory, error) {
 	return directory, nil
 }
 
+// NewFileSystem returns the existing directory at path, without a lock or a format file.
+func NewFileSystem(path string) FileSystem { return &Directory{path: path} }
+
 func describeFormat(role string, version int) string {
 	return fmt.Sprintf("bucketchain %s data, version %d", role, version)
 }
@@ -61,7 +64,7 @@ func describeFormat(role string, version int) string {
 func (d *Directory) checkFormat(role string) error {
 	content, err := d.ReadFile(formatFileName)
 	found, expected := strings.TrimSpace(string(content)), describeFormat(role, formatVersion)
-	if errors.Is(err, fs.ErrNotExist) || found == describeFormat(role, 1) {
+	if errors.Is(err, fs.ErrNotExist) || found == describeFormat(role, 1) || found == describeFormat(role, 2) {
 		file, err := replaceFile(d, formatFileName, []byte(expected+"\n"))
 		if err != nil {
 			return err

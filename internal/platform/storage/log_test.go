@@ -2,7 +2,9 @@ package storage
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -195,23 +197,28 @@ func TestDirectoryRefusesSecondOpenAndOtherRole(t *testing.T) {
 	requireNoError(t, directory.Close())
 }
 
-// Release 0.2.0 opens a directory only if its format file has exactly the text of version 1.
-func TestDirectoryOfVersion1IsRaisedToAVersionThatItsReleaseRefuses(t *testing.T) {
+// Release 0.2.0 opens a directory only if its format file has exactly the text of version 1, and 0.3.0 that of 1 or 2.
+func TestDirectoryOfAnEarlierVersionIsRaisedToOneThatItsReleaseRefuses(t *testing.T) {
+	checkFormatIsRaised(t, "1")
+	checkFormatIsRaised(t, "2")
+}
+
+func checkFormatIsRaised(t *testing.T, version string) {
 	path := t.TempDir()
 	formatPath := filepath.Join(path, "format")
-	requireNoError(t, os.WriteFile(formatPath, []byte("bucketchain gateway data, version 1\n"), 0o600))
+	requireNoError(t, os.WriteFile(formatPath, []byte("bucketchain gateway data, version "+version+"\n"), 0o600))
 	if _, err := OpenDirectory(path, "producer"); !errors.Is(err, ErrFormat) {
 		t.Fatalf("open with another role: error = %v, expected ErrFormat", err)
 	}
 	directory, err := OpenDirectory(path, "gateway")
 	requireNoError(t, err)
 	requireNoError(t, directory.Close())
-	if content, err := os.ReadFile(formatPath); string(content) != "bucketchain gateway data, version 2\n" {
-		t.Errorf("the format file has %q and the error is %v, expected version 2", content, err)
+	if content, err := os.ReadFile(formatPath); string(content) != "bucketchain gateway data, version 3\n" {
+		t.Errorf("the format file has %q and the error is %v, expected version 3", content, err)
 	}
-	requireNoError(t, os.WriteFile(formatPath, []byte("bucketchain gateway data, version 3\n"), 0o600))
+	requireNoError(t, os.WriteFile(formatPath, []byte("bucketchain gateway data, version 4\n"), 0o600))
 	if _, err := OpenDirectory(path, "gateway"); !errors.Is(err, ErrFormat) {
-		t.Errorf("open with version 3: error = %v, expected ErrFormat", err)
+		t.Errorf("open with version 4: error = %v, expected ErrFormat", err)
 	}
 }
 
@@ -228,4 +235,18 @@ func FuzzDecodeLog(f *testing.F) {
 			t.Fatalf("the replaced log has records %x and error %v, expected %x", again, err, records)
 		}
 	})
+}
+
+func TestLogWithAChangedVersionIsCorruptUnlessItsChecksumCoversThat(t *testing.T) {
+	_, content, _ := encodeLog(logVersion, [][]byte{[]byte("record")}, 0)
+	for version := logVersion + 1; version < 256; version++ {
+		content[len(logMagic)] = byte(version)
+		if _, err := decodeLog(content); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("version %d: error = %v, expected ErrCorrupt", version, err)
+		}
+	}
+	binary.BigEndian.PutUint32(content[logHeaderSize-4:], crc32.Checksum(content[:logHeaderSize-4], checksumTable))
+	if _, err := decodeLog(content); !errors.Is(err, ErrFormat) {
+		t.Errorf("a later version: error = %v, expected ErrFormat", err)
+	}
 }

@@ -112,6 +112,18 @@ func (m *MemoryFileSystem) Clone() *MemoryFileSystem {
 	return clone
 }
 
+// CloneSynced returns an independent copy without the unsynced changes, which is the least that a power loss leaves.
+func (m *MemoryFileSystem) CloneSynced() *MemoryFileSystem {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	clone := NewMemoryFileSystem()
+	for name, file := range m.syncedFiles {
+		clone.files[name] = clone.newSyncedFile(file.synced)
+	}
+	clone.syncedFiles = maps.Clone(clone.files)
+	return clone
+}
+
 // apply runs operation under the mutex, unless a failure is injected.
 func (m *MemoryFileSystem) apply(operation func()) error {
 	m.mutex.Lock()

@@ -1,4 +1,4 @@
-// Package storage defines a node's durable storage and implements it on the file system and Pebble.
+// Package storage defines a node's durable storage and implements its files and logs. Package segmentdb implements its database.
 //
 // Every call blocks, so nodes call the methods that sync from eventloop.Loop.Go.
 package storage
@@ -22,7 +22,7 @@ type Database interface {
 	// View calls visit once with the value if the key exists, without a copy. visit must not retain value or use the database.
 	View(key []byte, visit func(value []byte)) error
 	// Scan visits the keys in [start, end) in ascending order until visit returns false.
-	// key and value are valid only during the call.
+	// key and value are valid only during the call. It may see a concurrent Write in part.
 	Scan(start, end []byte, visit func(key, value []byte) bool) error
 	// Write applies the entries atomically. A crash keeps a prefix of the unsynced writes.
 	Write(entries ...Entry) error

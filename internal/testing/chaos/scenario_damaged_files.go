@@ -1,7 +1,7 @@
 package chaos
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -182,25 +182,41 @@ func (r *Run) useForeignOrderingLog(ctx context.Context) error {
 	return r.runEpisodes(ctx, episode{name: "ordering_log", faults: []fault{replacement}}, episode{name: "quorum_needs_producer", faults: []fault{r.newPauseFault(others...)}})
 }
 
-// damageBlockFile changes one bit in the largest table of a producer's database. Reads may fail until it has fetched the data again.
+// damageBlockFile changes one bit of a final transfer in a producer's segments. Reads may fail until it has fetched the data again.
 func (r *Run) damageBlockFile(ctx context.Context) error {
 	producer := r.ListProducers()[2]
-	readNewLog := r.followLog(producer)
-	damage := r.newDiskFault(func(index int) error {
-		paths, _ := filepath.Glob(filepath.Join(r.getNode(index).DataDirectory, "*", "*.sst")) // the pattern is valid
-		if len(paths) == 0 {
-			return fmt.Errorf("%s has no .sst file", r.GetName(producer))
+	readNewLog, observed := r.followLog(producer), r.Observer.ListBlocks(1)
+	loaded := slices.DeleteFunc(observed, func(block *FinalBlock) bool { return block.Header.TransactionCount == 0 })
+	if len(loaded) == 0 {
+		return errors.New("no final block has a transfer")
+	}
+	block, err := r.GetEndpoint(producer).GetBlock(ctx, loaded[len(loaded)/3].Header.Number)
+	if err != nil {
+		return err
+	}
+	damage := r.newDiskFault(func(index int) (err error) {
+		paths, _ := filepath.Glob(filepath.Join(r.getNode(index).DataDirectory, "*", "segment-*")) // the pattern is valid
+		signature, damageCount := block.Transfers[0].Signature[:], 0
+		for _, path := range paths {
+			err = errors.Join(err, editFile(path, func(content []byte) {
+				// An abandoned proposal may hold the transfer too.
+				for offset := bytes.Index(content, signature); offset >= 0; offset = bytes.Index(content, signature) {
+					content[offset] ^= 1
+					damageCount++
+				}
+			}))
 		}
-		largest := slices.MaxFunc(paths, func(a, b string) int { return cmp.Compare(getFileSize(a), getFileSize(b)) })
-		return editFile(largest, func(content []byte) { content[len(content)/3] ^= 1 })
+		if damageCount == 0 {
+			return errors.Join(err, fmt.Errorf("no segment of %s has the first transfer of number %d", r.GetName(producer), block.Header.Number))
+		}
+		return err
 	}, producer)
-	// A restart writes the database's log to a table.
 	if err := r.runEpisodes(ctx, episode{name: "restart", faults: []fault{r.newKillFault(producer)}}, episode{name: "block_file", faults: []fault{damage}}); err != nil {
 		return err
 	}
 	blocks, isOverdue := r.Observer.ListBlocks(1), newDeadlineCheck(time.Now().Add(maxReadyDelay))
 	var missingCount int
-	err := WaitUntil(ctx, "the repair", func() bool {
+	err = WaitUntil(ctx, "the repair", func() bool {
 		missingCount = countMissingBlocks(ctx, r, producer, blocks)
 		return missingCount == 0 || !r.Network.IsRunning(int(producer)) || isOverdue()
 	})

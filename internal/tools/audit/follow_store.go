@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/platform/storage/segmentdb"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
@@ -45,7 +46,7 @@ type position struct {
 
 // followStore is the state directory of Follow.
 type followStore struct {
-	*storage.PebbleDatabase
+	*segmentdb.Database
 	directory *storage.Directory
 	// position is zero in a new store.
 	position position
@@ -56,11 +57,11 @@ func openFollowStore(path string, chainID protocol.Hash, logger *slog.Logger) (*
 	if err != nil {
 		return nil, err
 	}
-	database, err := storage.OpenDatabase(directory.GetPath("database"), storage.Profile{CacheSize: 4 << 20, MemTableSize: 64 << 20, MaxCompactions: 1, SplitKeys: []string{recordPrefix}}, logger)
+	database, err := segmentdb.Open(directory.GetPath(""), segmentdb.HostProfile, logger)
 	if err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
-	s, storedID := &followStore{PebbleDatabase: database, directory: directory}, chainID
+	s, storedID := &followStore{Database: database, directory: directory}, chainID
 	if err = cmp.Or(s.readJSON(chainKey, &storedID), s.readJSON(positionKey, &s.position)); err == nil && storedID != chainID {
 		err = fmt.Errorf("%s holds chain %s, expected %s; use another directory", path, storedID, chainID)
 	} else if err == nil {
@@ -73,7 +74,7 @@ func openFollowStore(path string, chainID protocol.Hash, logger *slog.Logger) (*
 }
 
 func (s *followStore) Close() error {
-	return errors.Join(s.PebbleDatabase.Close(), s.directory.Close())
+	return errors.Join(s.Database.Close(), s.directory.Close())
 }
 
 // readJSON leaves value unchanged if key does not exist.

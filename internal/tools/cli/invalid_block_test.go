@@ -13,7 +13,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/node"
-	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/platform/storage/segmentdb"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/succession"
@@ -23,7 +23,7 @@ import (
 
 // writeDataDirectory stores the certificates of blocks.
 func (f *fixture) writeDataDirectory(name string, chain *protocol.Chain, blocks ...*testchain.Block) string {
-	database, err := storage.OpenDatabase(f.getPath(name+"/database"), storage.HostProfile, slog.New(slog.DiscardHandler))
+	database, err := segmentdb.Open(f.getPath(name), segmentdb.HostProfile, slog.New(slog.DiscardHandler))
 	f.requireSuccess(err)
 	store, err := records.Open(database, chain, records.NewArchiveRetention())
 	f.requireSuccess(err)
@@ -141,7 +141,7 @@ func TestAlarmThatAStartDerivesIsStored(t *testing.T) {
 	forged.Signature[0]++
 	invalid := network.BuildBlock(network.GenesisBlock, forged)
 	path := f.writeDataDirectory("data", network.Chain, invalid)
-	database, err := storage.OpenDatabase(f.getPath("data/database"), storage.HostProfile, logger)
+	database, err := segmentdb.Open(f.getPath("data"), segmentdb.HostProfile, logger)
 	f.requireSuccess(err)
 	store, err := records.Open(database, network.Chain, records.NewArchiveRetention())
 	f.requireSuccess(err)

@@ -14,7 +14,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
-	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/platform/storage/segmentdb"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/succession"
@@ -25,7 +25,7 @@ import (
 // storeFraudProof writes the database of a node that has the certificate of final, and then receives proof.
 func (f *fixture) storeFraudProof(chain *protocol.Chain, final *protocol.Certificate, proof *protocol.FraudProof) {
 	logger, scheduler := slog.New(slog.DiscardHandler), looptest.NewScheduler(1)
-	database, err := storage.OpenDatabase(f.getPath("database"), storage.HostProfile, logger)
+	database, err := segmentdb.Open(f.getPath(""), segmentdb.HostProfile, logger)
 	f.requireSuccess(err)
 	defer func() { f.requireSuccess(database.Close()) }()
 	store, err := records.Open(database, chain, records.NewArchiveRetention())

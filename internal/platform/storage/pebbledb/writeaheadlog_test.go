@@ -1,4 +1,4 @@
-package storage
+package pebbledb
 
 import (
 	"bytes"
@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
 // crashAfterSyncedWrites returns the files after writeCount synced writes, and the name of their log.
@@ -16,7 +18,7 @@ func crashAfterSyncedWrites(t *testing.T, writeCount, valueSize int) (_ *vfs.Mem
 	running := vfs.NewCrashableMem()
 	database := openTestDatabase(t, running)
 	for index := range writeCount {
-		requireNoError(t, database.Write(Entry{Key: newTableEntry(index, 0).Key, Value: bytes.Repeat([]byte{1}, valueSize)}))
+		requireNoError(t, database.Write(storage.Entry{Key: newTableEntry(index, 0).Key, Value: bytes.Repeat([]byte{1}, valueSize)}))
 		requireNoError(t, database.Sync())
 	}
 	crashed := running.CrashClone(vfs.CrashCloneCfg{})
@@ -29,7 +31,7 @@ func TestDamagedWriteAheadLogIsRefused(t *testing.T) {
 	for _, test := range []struct{ valueSize, offset int }{{1000, 0}, {1000, 100}, {1000, 2500}, {20_000, 4}, {20_000, 8}, {33_000, 40_000}} {
 		crashed, logName := crashAfterSyncedWrites(t, 7, test.valueSize)
 		getFileBuffer(t, crashed, logName)[test.offset] ^= 1
-		if _, err := openDatabase(crashed, "database", HostProfile, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), logName+" is damaged") {
+		if _, err := Open(crashed, "database", defaultProfile, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), logName+" is damaged") {
 			t.Fatalf("after %+v the error is %v, expected one that names %s", test, err, logName)
 		}
 		requireNoError(t, crashed.Remove("database/"+logName))
@@ -43,7 +45,7 @@ func TestTornWriteAheadLogIsNotDamaged(t *testing.T) {
 	database := openTestDatabase(t, running)
 	var syncs sync.WaitGroup
 	for index := range 600 {
-		requireNoError(t, database.Write(Entry{Key: []byte("key"), Value: bytes.Repeat([]byte{byte(index)}, 1<<random.IntN(18))}))
+		requireNoError(t, database.Write(storage.Entry{Key: []byte("key"), Value: bytes.Repeat([]byte{byte(index)}, 1<<random.IntN(18))}))
 		if index%3 == 0 {
 			syncs.Go(func() {
 				if err := database.Sync(); err != nil {

@@ -1,4 +1,4 @@
-package storage
+package pebbledb
 
 import (
 	"log/slog"
@@ -31,7 +31,7 @@ func TestMissingOrForeignTableIsRefused(t *testing.T) {
 		if replaceDatabaseFile(t, fileSystem, names[0], foreign); isMissing {
 			requireNoError(t, fileSystem.Remove("database/"+names[0]))
 		}
-		if database, err := openDatabase(fileSystem, "database", HostProfile, slog.New(slog.DiscardHandler)); err == nil {
+		if database, err := Open(fileSystem, "database", defaultProfile, slog.New(slog.DiscardHandler)); err == nil {
 			requireNoError(t, database.Close())
 			t.Errorf("the database opens; the table is missing: %t", isMissing)
 		} else if !isMissing && !slices.Equal(getFileBuffer(t, fileSystem, names[0]), foreign) {

@@ -1,4 +1,4 @@
-package storage
+package pebbledb
 
 import (
 	"encoding/binary"
@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
 // By chance, one offset in 4 GiB of values holds the checksum of its block's earlier bytes.
@@ -40,7 +42,7 @@ func TestDataBlocksWithManyObsoleteRowsAreIntact(t *testing.T) {
 	defer database.Close()
 	for range 2 {
 		for index := range 5000 {
-			requireNoError(t, database.Write(Entry{Key: binary.BigEndian.AppendUint16(nil, uint16(index)), Value: []byte{1}}))
+			requireNoError(t, database.Write(storage.Entry{Key: binary.BigEndian.AppendUint16(nil, uint16(index)), Value: []byte{1}}))
 		}
 		defer database.database.NewSnapshot().Close()
 	}

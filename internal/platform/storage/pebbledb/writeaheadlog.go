@@ -1,4 +1,4 @@
-package storage
+package pebbledb
 
 import (
 	"encoding/binary"

@@ -1,4 +1,4 @@
-package storage
+package pebbledb
 
 import (
 	"errors"
@@ -15,9 +15,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
-func checkContent(t *rapid.T, database Database, model map[string]string) {
+var defaultProfile = Profile{CacheSize: 4 << 20, MemTableSize: 4 << 20}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func checkContent(t *rapid.T, database storage.Database, model map[string]string) {
 	var keys []string
 	err := database.Scan([]byte("a"), []byte("z"), func(key, _ []byte) bool {
 		keys = append(keys, string(key))
@@ -42,8 +53,8 @@ func checkContent(t *rapid.T, database Database, model map[string]string) {
 func TestDatabasesMatchModelAcrossCrash(t *testing.T) {
 	logger, keyGenerator := slog.New(slog.DiscardHandler), rapid.StringMatching("[a-c]{1,2}")
 	rapid.Check(t, func(t *rapid.T) {
-		fileSystem, memory := vfs.NewCrashableMem(), NewMemoryDatabase()
-		durable, err := openDatabase(fileSystem, "database", HostProfile, logger)
+		fileSystem, memory := vfs.NewCrashableMem(), storage.NewMemoryDatabase()
+		durable, err := Open(fileSystem, "database", defaultProfile, logger)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -51,10 +62,10 @@ func TestDatabasesMatchModelAcrossCrash(t *testing.T) {
 		versions := []map[string]string{{}} // The content after the last sync and after each later write.
 		for range rapid.IntRange(1, 20).Draw(t, "writeCount") {
 			model := maps.Clone(versions[len(versions)-1])
-			var entries []Entry
+			var entries []storage.Entry
 			for range 3 {
 				key, other := keyGenerator.Draw(t, "key"), keyGenerator.Draw(t, "other")
-				entry := Entry{Key: []byte(key)}
+				entry := storage.Entry{Key: []byte(key)}
 				switch rapid.IntRange(0, 3).Draw(t, "kind") {
 				case 0:
 					delete(model, key)
@@ -80,7 +91,7 @@ func TestDatabasesMatchModelAcrossCrash(t *testing.T) {
 		keptWriteCount := rapid.IntRange(0, memory.CountUnsyncedWrites()).Draw(t, "keptWriteCount")
 		memory.Crash(keptWriteCount)
 		checkContent(t, memory, versions[keptWriteCount])
-		reopened, err := openDatabase(fileSystem.CrashClone(vfs.CrashCloneCfg{}), "database", HostProfile, logger)
+		reopened, err := Open(fileSystem.CrashClone(vfs.CrashCloneCfg{}), "database", defaultProfile, logger)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -111,11 +122,11 @@ func TestFullDiskExitsProcessWithCause(t *testing.T) {
 			}
 			return nil
 		}))
-		database, err := openDatabase(fileSystem, "database", HostProfile, slog.Default())
+		database, err := Open(fileSystem, "database", defaultProfile, slog.Default())
 		requireNoError(t, err)
 		isFull.Store(true)
 		for index := range 1000 {
-			requireNoError(t, database.Write(Entry{Key: []byte{byte(index)}, Value: make([]byte, 1<<20)}))
+			requireNoError(t, database.Write(storage.Entry{Key: []byte{byte(index)}, Value: make([]byte, 1<<20)}))
 			requireNoError(t, database.Sync())
 		}
 		return

@@ -1,4 +1,4 @@
-package storage
+package pebbledb
 
 import (
 	"bytes"
@@ -30,6 +30,8 @@ const (
 	maxBitmapPadding = 32
 )
 
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
 // maskChecksum converts a CRC-32C to the form that Pebble stores.
 func maskChecksum(checksum uint32) uint32 { return bits.RotateLeft32(checksum, -15) + 0xa282ead8 }
 
@@ -45,7 +47,7 @@ func findChecksummedSize(data []byte, minSize int, getExpected func(size int) ui
 }
 
 // listDataBlockOffsets returns the offsets in the table's index, or nil if that is unreadable.
-func (p *PebbleDatabase) listDataBlockOffsets(table []byte) (offsets []int) {
+func (p *Database) listDataBlockOffsets(table []byte) (offsets []int) {
 	reader, err := sstable.NewReader(context.Background(), newMemoryObject(table), p.options.MakeReaderOptions())
 	if err != nil {
 		return nil
@@ -84,7 +86,7 @@ func findDataBlockSize(data []byte, schema *colblk.KeySchema) int {
 }
 
 // listIntactDataBlocks returns the data blocks of table that match their checksums, without their trailers.
-func (p *PebbleDatabase) listIntactDataBlocks(table []byte, schema *colblk.KeySchema) (blocks [][]byte) {
+func (p *Database) listIntactDataBlocks(table []byte, schema *colblk.KeySchema) (blocks [][]byte) {
 	boundaries := append(p.listDataBlockOffsets(table), len(table))
 	for offset := 0; offset+block.TrailerLen < len(table); {
 		boundaryIndex, _ := slices.BinarySearch(boundaries, offset+1)
@@ -100,7 +102,7 @@ func (p *PebbleDatabase) listIntactDataBlocks(table []byte, schema *colblk.KeySc
 }
 
 // salvageTable returns a table in memory with the values and point deletions in the intact data blocks of file.
-func (p *PebbleDatabase) salvageTable(file vfs.File) (vfs.File, error) {
+func (p *Database) salvageTable(file vfs.File) (vfs.File, error) {
 	table, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
 	if err != nil {
 		return nil, err

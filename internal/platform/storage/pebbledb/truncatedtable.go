@@ -1,4 +1,4 @@
-package storage
+package pebbledb
 
 import (
 	"errors"
@@ -14,7 +14,7 @@ var sizeMismatchPattern = regexp.MustCompile(`object size mismatch \((.*)\): \d+
 
 // openWithPaddedTables is pebble.Open, which refuses a table that has lost its end. Such a table is first extended with
 // zeros, so that it is repaired like any other with a damaged footer.
-func (p *PebbleDatabase) openWithPaddedTables() (*pebble.DB, error) {
+func (p *Database) openWithPaddedTables() (*pebble.DB, error) {
 	database, openErr := pebble.Open(p.path, p.options)
 	if openErr == nil {
 		return database, nil
@@ -33,7 +33,7 @@ func (p *PebbleDatabase) openWithPaddedTables() (*pebble.DB, error) {
 }
 
 // padTruncatedTable leaves a longer file unchanged, and also a complete table, which must be from another database.
-func (p *PebbleDatabase) padTruncatedTable(path string, size int) error {
+func (p *Database) padTruncatedTable(path string, size int) error {
 	table, err := readDatabaseFile(p.options.FS, path)
 	if err != nil || len(table) >= size || p.listDataBlockOffsets(table) != nil {
 		return err

@@ -1,4 +1,4 @@
-package storage
+package pebbledb
 
 import (
 	"log/slog"
@@ -27,7 +27,7 @@ func TestFailedDirectorySyncDuringOpenExitsProcessWithCause(t *testing.T) {
 			}
 			return nil
 		}))
-		_, err := openDatabase(fileSystem, "database", HostProfile, slog.Default())
+		_, err := Open(fileSystem, "database", defaultProfile, slog.Default())
 		t.Log(err)
 		return
 	}
@@ -51,7 +51,7 @@ func TestFailedWriteAfterTheFlushOfOpenExitsProcessWithCause(t *testing.T) {
 			}
 			return nil
 		}))
-		_, err := openDatabase(fileSystem, "database", HostProfile, slog.Default())
+		_, err := Open(fileSystem, "database", defaultProfile, slog.Default())
 		t.Log(err)
 		return
 	}

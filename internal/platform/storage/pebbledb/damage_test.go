@@ -1,10 +1,7 @@
-package storage
+package pebbledb
 
 import (
 	"bytes"
-	"encoding/binary"
-	"errors"
-	"hash/crc32"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -14,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
 func listDatabaseFiles(t *testing.T, fileSystem *vfs.MemFS, substring string) []string {
@@ -48,7 +47,7 @@ func newLayeredDatabase(t *testing.T) *vfs.MemFS {
 	return fileSystem
 }
 
-func listLostKeys(t *testing.T, database Database) (indexes []int) {
+func listLostKeys(t *testing.T, database storage.Database) (indexes []int) {
 	for index := range tableKeyCount {
 		expected := newTableEntry(index, 0)
 		value, err := database.Get(expected.Key)
@@ -70,10 +69,10 @@ func TestChangedBitInAnyDatabaseFileLosesAtMostOneDataBlock(t *testing.T) {
 			fileSystem := original.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random})
 			getFileBuffer(t, fileSystem, name)[offset] ^= 1 << random.IntN(8)
 			tables := listDatabaseFiles(t, fileSystem, ".sst")
-			if database, err := openDatabase(fileSystem, "database", HostProfile, slog.New(slog.DiscardHandler)); err == nil {
+			if database, err := Open(fileSystem, "database", defaultProfile, slog.New(slog.DiscardHandler)); err == nil {
 				lost := listLostKeys(t, database)
 				requireNoError(t, database.Close())
-				if len(lost) > maxKeysPerBlock || len(lost) > 0 && !slices.Contains(listDatabaseFiles(t, fileSystem, corruptSuffix), name+corruptSuffix) {
+				if len(lost) > maxKeysPerBlock || len(lost) > 0 && !slices.Contains(listDatabaseFiles(t, fileSystem, CorruptSuffix), name+CorruptSuffix) {
 					t.Errorf("offset %d of %d in %s: the keys %v are lost, and the files are %q", offset, size, name, lost, listDatabaseFiles(t, fileSystem, ""))
 				}
 			} else if remaining := listDatabaseFiles(t, fileSystem, ".sst"); strings.HasSuffix(name, ".sst") || !slices.Equal(remaining, tables) {
@@ -106,14 +105,14 @@ func TestBlocksBetweenTwoDamagedOnesAreKept(t *testing.T) {
 func TestRepairDoesNotRevertTheMetadata(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	database := openTestDatabase(t, fileSystem)
-	requireNoError(t, database.Write(Entry{Key: []byte(MetadataKey), Value: []byte("old")}))
+	requireNoError(t, database.Write(storage.Entry{Key: []byte(storage.MetadataKey), Value: []byte("old")}))
 	requireNoError(t, database.database.Compact(t.Context(), []byte("a"), []byte("z"), false))
-	requireNoError(t, database.Write(Entry{Key: []byte(MetadataKey), Value: []byte("new")}))
+	requireNoError(t, database.Write(storage.Entry{Key: []byte(storage.MetadataKey), Value: []byte("new")}))
 	requireNoError(t, database.Close())
 	getFileBuffer(t, fileSystem, listDatabaseFiles(t, fileSystem, ".sst")[1])[10] ^= 1
 	database = openTestDatabase(t, fileSystem)
 	defer database.Close()
-	if value, err := database.Get([]byte(MetadataKey)); value != nil || err != nil {
+	if value, err := database.Get([]byte(storage.MetadataKey)); value != nil || err != nil {
 		t.Errorf("the value is %q and the error is %v, expected neither", value, err)
 	}
 }
@@ -124,7 +123,7 @@ func TestMissingMarkerFilesDeleteNothing(t *testing.T) {
 		for _, name := range listDatabaseFiles(t, fileSystem, substring) {
 			requireNoError(t, fileSystem.Remove("database/"+name))
 		}
-		if _, err := openDatabase(fileSystem, "database", HostProfile, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), "marker.manifest") {
+		if _, err := Open(fileSystem, "database", defaultProfile, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), "marker.manifest") {
 			t.Fatalf("without %s* the error is %v, expected one that names the marker", substring, err)
 		}
 		if substring == "marker.manifest." {
@@ -155,20 +154,6 @@ func TestTornManifestIsNotDamaged(t *testing.T) {
 		if offset, isDamaged := findManifestDamage(torn); isDamaged {
 			t.Fatalf("a manifest that is torn at offset %d counts as damaged at offset %d", size, offset)
 		}
-	}
-}
-
-func TestLogWithAChangedVersionIsCorruptUnlessItsChecksumCoversThat(t *testing.T) {
-	_, content, _ := encodeLog(logVersion, [][]byte{[]byte("record")}, 0)
-	for version := logVersion + 1; version < 256; version++ {
-		content[len(logMagic)] = byte(version)
-		if _, err := decodeLog(content); !errors.Is(err, ErrCorrupt) {
-			t.Fatalf("version %d: error = %v, expected ErrCorrupt", version, err)
-		}
-	}
-	binary.BigEndian.PutUint32(content[logHeaderSize-4:], crc32.Checksum(content[:logHeaderSize-4], checksumTable))
-	if _, err := decodeLog(content); !errors.Is(err, ErrFormat) {
-		t.Errorf("a later version: error = %v, expected ErrFormat", err)
 	}
 }
 

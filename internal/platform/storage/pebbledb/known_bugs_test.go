@@ -1,4 +1,4 @@
-package storage
+package pebbledb
 
 import (
 	"bytes"
@@ -18,7 +18,7 @@ func TestKnownBugDamageToTheLastSyncedWriteDropsIt(t *testing.T) {
 	log, lastKey := getFileBuffer(t, crashed, logName), newTableEntry(writeCount-1, 0).Key
 	log[bytes.LastIndex(log, lastKey)] ^= 1
 	var violation error
-	if database, err := openDatabase(crashed, "database", HostProfile, slog.New(slog.DiscardHandler)); err == nil {
+	if database, err := Open(crashed, "database", defaultProfile, slog.New(slog.DiscardHandler)); err == nil {
 		defer database.Close()
 		if value, err := database.Get(lastKey); value == nil && err == nil {
 			violation = errors.New("the database opened without its last synced write")
@@ -38,7 +38,7 @@ func TestKnownBugTruncatedManifestWithoutASizeFileLosesTables(t *testing.T) {
 	replaceDatabaseFile(t, fileSystem, name, getFileBuffer(t, fileSystem, name)[:size])
 	requireNoError(t, fileSystem.Remove("database/"+listDatabaseFiles(t, fileSystem, sizeFilePrefix)[0]))
 	var violation error
-	if database, err := openDatabase(fileSystem, "database", HostProfile, slog.New(slog.DiscardHandler)); err == nil {
+	if database, err := Open(fileSystem, "database", defaultProfile, slog.New(slog.DiscardHandler)); err == nil {
 		defer database.Close()
 		if len(listLostKeys(t, database)) > 0 {
 			violation = errors.New("the database opened without its newest tables")

@@ -1,4 +1,4 @@
-package storage
+package pebbledb
 
 import (
 	"strings"
@@ -71,18 +71,22 @@ func (f checkedFile) Sync() error     { return f.check(f.File.Sync()) }
 func (f checkedFile) SyncData() error { return f.check(f.File.SyncData()) }
 func (f checkedFile) Close() error    { return f.check(f.File.Close()) }
 
-// exitAfterLogFailure returns err only while Pebble closes the database, which reports it to the caller.
-func (p *PebbleDatabase) exitAfterLogFailure(err error) error {
-	if err != nil && !p.isClosing.Load() {
-		p.options.Logger.Fatalf("write-ahead log or options: %v", err)
+// newLogFailureFileSystem exits after each failure. While Pebble closes the database, it reports a failure of the log to
+// its caller, but it still panics after one of the directory.
+func newLogFailureFileSystem(fileSystem vfs.FS, logger pebbleLogger, isClosing func() bool) vfs.FS {
+	return logFailureFileSystem{
+		FS: fileSystem,
+		check: func(err error) error {
+			if err != nil && !isClosing() {
+				logger.Fatalf("write-ahead log or options: %v", err)
+			}
+			return err
+		},
+		checkDirectory: func(err error) error {
+			if err != nil {
+				logger.Fatalf("syncing the directory: %v", err)
+			}
+			return err
+		},
 	}
-	return err
-}
-
-// exitAfterDirectoryFailure also exits while Pebble closes the database, because it panics then too.
-func (p *PebbleDatabase) exitAfterDirectoryFailure(err error) error {
-	if err != nil {
-		p.options.Logger.Fatalf("syncing the directory: %v", err)
-	}
-	return err
 }

@@ -1,4 +1,4 @@
-package storage
+package pebbledb
 
 import (
 	"log/slog"
@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
 // warningChannel receives log lines, and drops those that exceed its capacity.
@@ -32,11 +34,11 @@ func TestStalledDiskIsLoggedWhileTheWriteWaits(t *testing.T) {
 		return nil
 	})}
 	logger := slog.New(slog.NewTextHandler(warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	database, err := openDatabase(errorfs.Wrap(vfs.NewMem(), stall), "database", HostProfile, logger)
+	database, err := Open(errorfs.Wrap(vfs.NewMem(), stall), "database", defaultProfile, logger)
 	requireNoError(t, err)
 	defer database.Close()
 	stall.On()
-	requireNoError(t, database.Write(Entry{Key: []byte("key"), Value: []byte("value")}))
+	requireNoError(t, database.Write(storage.Entry{Key: []byte("key"), Value: []byte("value")}))
 	go func() { synced <- database.Sync() }()
 	var line string
 	select {
@@ -45,7 +47,7 @@ func TestStalledDiskIsLoggedWhileTheWriteWaits(t *testing.T) {
 	}
 	close(resumed)
 	requireNoError(t, <-synced)
-	if !strings.Contains(line, `msg="the disk is stalled" database=database`) || !strings.Contains(line, ".log") {
-		t.Fatalf("the warning is %q, expected one that names the stall, the database and the file", line)
+	if !strings.Contains(line, `msg="the disk is stalled"`) || !strings.Contains(line, ".log") {
+		t.Fatalf("the warning is %q, expected one that names the stall and the file", line)
 	}
 }

@@ -1,4 +1,4 @@
-package storage
+package pebbledb
 
 import (
 	"bytes"
@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
 // A damaged table fails every compaction that includes it, so overwriting its keys does not suffice. A repair replaces
@@ -21,12 +23,12 @@ import (
 const (
 	// maxRepairCount ends the attempts on a disk that damages the repaired tables too.
 	maxRepairCount = 64
-	// corruptSuffix names the copy of a damaged table that a repair keeps.
-	corruptSuffix = ".corrupt"
+	// CorruptSuffix names the copy of a damaged table that a repair keeps.
+	CorruptSuffix = ".corrupt"
 )
 
 // readWithRepair calls read, and again after repairing each damaged table that it reports.
-func (p *PebbleDatabase) readWithRepair(read func() error) (err error) {
+func (p *Database) readWithRepair(read func() error) (err error) {
 	for range maxRepairCount {
 		if err = read(); pebble.ExtractDataCorruptionInfo(err) == nil {
 			break
@@ -37,7 +39,7 @@ func (p *PebbleDatabase) readWithRepair(read func() error) (err error) {
 }
 
 // scheduleRepair must not block. A compaction whose report it drops fails and reports again.
-func (p *PebbleDatabase) scheduleRepair(damage pebble.DataCorruptionInfo) {
+func (p *Database) scheduleRepair(damage pebble.DataCorruptionInfo) {
 	if p.isRepairPending.CompareAndSwap(false, true) {
 		go func() {
 			defer p.isRepairPending.Store(false)
@@ -46,7 +48,7 @@ func (p *PebbleDatabase) scheduleRepair(damage pebble.DataCorruptionInfo) {
 	}
 }
 
-func (p *PebbleDatabase) repairTable(damage *pebble.DataCorruptionInfo) {
+func (p *Database) repairTable(damage *pebble.DataCorruptionInfo) {
 	p.repairMutex.Lock()
 	defer p.repairMutex.Unlock()
 	if p.isClosed {
@@ -69,9 +71,9 @@ func getSpan(damage *pebble.DataCorruptionInfo) pebble.KeyRange {
 	return pebble.KeyRange{Start: damage.Bounds.Start, End: append(slices.Clip(damage.Bounds.End.Key), 0)}
 }
 
-func (p *PebbleDatabase) replaceDamagedRange(damage *pebble.DataCorruptionInfo, span pebble.KeyRange) error {
-	// The flush makes RepairKey durable before any key is lost, and puts every key into a table.
-	if err := errors.Join(p.database.Set([]byte(RepairKey), []byte(damage.Path), pebble.NoSync), p.database.Flush()); err != nil {
+func (p *Database) replaceDamagedRange(damage *pebble.DataCorruptionInfo, span pebble.KeyRange) error {
+	// The flush makes storage.RepairKey durable before any key is lost, and puts every key into a table.
+	if err := errors.Join(p.database.Set([]byte(storage.RepairKey), []byte(damage.Path), pebble.NoSync), p.database.Flush()); err != nil {
 		return err
 	}
 	levels, err := p.database.SSTables(pebble.WithKeyRangeFilter(span.Start, span.End))
@@ -103,7 +105,7 @@ func (p *PebbleDatabase) replaceDamagedRange(damage *pebble.DataCorruptionInfo, 
 		file := files[path]
 		tableKeys, err := p.listKeys(file, span)
 		if err != nil || path == damage.Path {
-			if err := vfs.LinkOrCopy(p.options.FS, path, path+corruptSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
+			if err := vfs.LinkOrCopy(p.options.FS, path, path+CorruptSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
 				return err
 			}
 		}
@@ -127,7 +129,7 @@ type borrowedFile struct{ vfs.File }
 func (borrowedFile) Close() error { return nil }
 
 // listKeys returns the keys of a table within span.
-func (p *PebbleDatabase) listKeys(file vfs.File, span pebble.KeyRange) (keys [][]byte, _ error) {
+func (p *Database) listKeys(file vfs.File, span pebble.KeyRange) (keys [][]byte, _ error) {
 	iterator, err := pebble.NewExternalIter(p.options, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}, [][]sstable.ReadableFile{{borrowedFile{file}}})
 	if err != nil {
 		return nil, err
@@ -140,7 +142,7 @@ func (p *PebbleDatabase) listKeys(file vfs.File, span pebble.KeyRange) (keys [][
 
 // replaceRange atomically replaces span with the current values of the sorted keys. If damage hides the current value
 // of a key, it takes the newest one in tables, which are readable and in order from the newest to the oldest.
-func (p *PebbleDatabase) replaceRange(span pebble.KeyRange, keys [][]byte, tables [][]sstable.ReadableFile) error {
+func (p *Database) replaceRange(span pebble.KeyRange, keys [][]byte, tables [][]sstable.ReadableFile) error {
 	readable, err := pebble.NewExternalIter(p.options, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}, tables)
 	if err != nil {
 		return err
@@ -157,7 +159,7 @@ func (p *PebbleDatabase) replaceRange(span pebble.KeyRange, keys [][]byte, table
 		var setErr error
 		getErr := p.visitValue(key, func(value []byte) { setErr = writer.Set(key, value) })
 		if pebble.IsCorruptionError(getErr) {
-			if readable.SeekGE(key) && bytes.Equal(readable.Key(), key) && string(key) != MetadataKey {
+			if readable.SeekGE(key) && bytes.Equal(readable.Key(), key) && string(key) != storage.MetadataKey {
 				setErr = writer.Set(key, readable.Value())
 			}
 			getErr = readable.Error()

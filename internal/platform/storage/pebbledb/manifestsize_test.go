@@ -1,4 +1,4 @@
-package storage
+package pebbledb
 
 import (
 	"log/slog"
@@ -18,7 +18,7 @@ func replaceDatabaseFile(t *testing.T, fileSystem vfs.FS, name string, content [
 }
 
 // writeFlushedTables writes every table key, and flushes three times. The tables do not overlap, so none is rewritten.
-func writeFlushedTables(t *testing.T, database *PebbleDatabase, onFlushed func()) {
+func writeFlushedTables(t *testing.T, database *Database, onFlushed func()) {
 	for index := range tableKeyCount {
 		requireNoError(t, database.Write(newTableEntry(index, 0)))
 		if index%30 == 29 {
@@ -43,7 +43,7 @@ func TestTruncatedManifestDeletesNoTable(t *testing.T) {
 			}
 			fileSystem := original.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random})
 			replaceDatabaseFile(t, fileSystem, name, content)
-			if database, err := openDatabase(fileSystem, "database", HostProfile, slog.New(slog.DiscardHandler)); err == nil {
+			if database, err := Open(fileSystem, "database", defaultProfile, slog.New(slog.DiscardHandler)); err == nil {
 				lostCount := len(listLostKeys(t, database))
 				requireNoError(t, database.Close())
 				t.Fatalf("with %d of %d bytes of the manifest, the database opens and lacks %d keys", size, len(manifest), lostCount)

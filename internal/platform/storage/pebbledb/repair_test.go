@@ -1,4 +1,4 @@
-package storage
+package pebbledb
 
 import (
 	"bytes"
@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
 const (
@@ -18,12 +20,12 @@ const (
 	overwrittenKeyStep = 3
 )
 
-func newTableEntry(index int, version byte) Entry {
-	return Entry{Key: fmt.Appendf(nil, "k%03d", index), Value: bytes.Repeat([]byte{byte(index), version}, 500)}
+func newTableEntry(index int, version byte) storage.Entry {
+	return storage.Entry{Key: fmt.Appendf(nil, "k%03d", index), Value: bytes.Repeat([]byte{byte(index), version}, 500)}
 }
 
 // openDamagedDatabase flips a bit at offset of the database's only table. A negative offset counts from the end.
-func openDamagedDatabase(t *testing.T, offset int64) (*PebbleDatabase, *vfs.MemFS) {
+func openDamagedDatabase(t *testing.T, offset int64) (*Database, *vfs.MemFS) {
 	fileSystem := vfs.NewCrashableMem()
 	database := openTestDatabase(t, fileSystem)
 	for index := range tableKeyCount {
@@ -48,14 +50,14 @@ func flipBitOfEachTable(t *testing.T, fileSystem *vfs.MemFS, offset int64) {
 	}
 }
 
-func openTestDatabase(t *testing.T, fileSystem vfs.FS) *PebbleDatabase {
-	database, err := openDatabase(fileSystem, "database", HostProfile, slog.New(slog.DiscardHandler))
+func openTestDatabase(t *testing.T, fileSystem vfs.FS) *Database {
+	database, err := Open(fileSystem, "database", defaultProfile, slog.New(slog.DiscardHandler))
 	requireNoError(t, err)
 	return database
 }
 
 // countIntactKeys requires that every value is current, and that no key outside the damaged table is lost.
-func countIntactKeys(t *testing.T, database Database) (count int) {
+func countIntactKeys(t *testing.T, database storage.Database) (count int) {
 	for index := range tableKeyCount {
 		expected, isOverwritten := newTableEntry(index, 0), index%overwrittenKeyStep == 0
 		if isOverwritten {
@@ -88,19 +90,19 @@ func TestOverlappingDamagedTablesAreRepairedTogether(t *testing.T) {
 }
 
 func TestDamagedTableLosesOnlyUnreadableKeys(t *testing.T) {
-	compact := func(t *testing.T, database *PebbleDatabase) error {
+	compact := func(t *testing.T, database *Database) error {
 		return database.database.Compact(t.Context(), []byte("a"), []byte("z"), false)
 	}
-	findDamage := map[string]func(*testing.T, *PebbleDatabase){
-		"get": func(t *testing.T, database *PebbleDatabase) { countIntactKeys(t, database) },
-		"scan": func(t *testing.T, database *PebbleDatabase) {
+	findDamage := map[string]func(*testing.T, *Database){
+		"get": func(t *testing.T, database *Database) { countIntactKeys(t, database) },
+		"scan": func(t *testing.T, database *Database) {
 			count := 0
 			requireNoError(t, database.Scan([]byte("k"), []byte("l"), func(_, _ []byte) bool { count++; return true }))
 			if expected := countIntactKeys(t, database); count != expected {
 				t.Errorf("Scan visited %d keys, expected %d", count, expected)
 			}
 		},
-		"compaction": func(*testing.T, *PebbleDatabase) {},
+		"compaction": func(*testing.T, *Database) {},
 	}
 	// The last 1,700 bytes hold the table's filter, index, properties and footer.
 	offsets := []int64{10, 50_000, 99_000}
@@ -120,10 +122,10 @@ func TestDamagedTableLosesOnlyUnreadableKeys(t *testing.T) {
 				requireNoError(t, database.Close())
 				database = openTestDatabase(t, fileSystem)
 				defer database.Close()
-				marker, err := database.Get([]byte(RepairKey))
+				marker, err := database.Get([]byte(storage.RepairKey))
 				requireNoError(t, err)
 				if lostCount := tableKeyCount - countIntactKeys(t, database); lostCount > 4 || lostCount > 0 && marker == nil {
-					t.Errorf("%d keys are lost, and RepairKey is %q", lostCount, marker)
+					t.Errorf("%d keys are lost, and storage.RepairKey is %q", lostCount, marker)
 				}
 			})
 		}

@@ -1,0 +1,45 @@
+# Segment files
+
+## Problem
+
+Every value lived in Pebble: a body was written to its log, to a table, and sometimes again by a compaction, and a producer wrote it once more to a body file.
+Pebble also held the only copy, so the node repaired Pebble's private formats online (900 lines), and a truncated manifest could delete intact tables.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Files for blocks and buckets, Pebble for the rest | Not built. Certificates, lists, proofs and the alarm would still need the repair. A host's vote and a producer's commit would sync two files, and the order between them needs its own crash argument |
+| One file set for each retention class | Not built. Pruning would never copy, but one write spans classes (a bucket and the inputs of its vote), so it would take several syncs |
+| Pebble's value separation | Gained 9% of the writes ([block-storage.md](block-storage.md)), and keeps the log and the manifest as the only truth |
+| The index in memory | Not built. A day of 1 s blocks has 9 million keys, and an archive has no bound |
+| **One log under `storage.Database`, and Pebble as its index** | Chosen. Every role gets one write and one sync. The contract of the interface is unchanged, so the block store's handling of lost keys and the simulation's model of a database still apply |
+
+## Design
+
+`internal/platform/storage/segmentdb` appends each write as one frame to the newest file in `segments/`. A frame has a checksummed directory of its keys and deletions, and a checksum for each value.
+
+- **The index is derived.** It maps a key to a file, an offset and a checksum, has no write-ahead log, and holds a checkpoint and the list of its segments. A start replays the directories after the checkpoint.
+  An index that does not open, fails a checksum or names other files is removed and rebuilt. A truncated manifest is merely an older checkpoint.
+- **The index is never ahead.** The log is synced before Pebble creates a table. So a checkpoint beyond a file's end proves damage, and no power loss causes a rebuild.
+- **Torn or damaged.** A segment is sealed and synced before the next exists, so only the newest can be torn. Each frame names the size that was durable before it, and an empty frame follows each sync.
+  Invalid bytes below such a size are damage; the others are cut off. Frames start with a random marker from the file's name, so a reader finds the next one and a memo cannot imitate it.
+- **Damage loses one value**, or one write if the index has to be rebuilt from a damaged directory. It changes `storage.RepairKey`, which starts the block store's scrub and refetch.
+- **Pruning deletes files.** A background scan of the index, limited to 1% of the time, counts each segment's live bytes. Adjacent segments of which a quarter is obsolete are replaced by one with their live values and deletions, at the same position in the order.
+  Counting at each write would need a lookup for each key, and a scan for each range deletion, before a vote's sync. Copying survivors to the log's end would reorder them with deletions.
+- **Zeros ahead.** A sync that extends a file commits the file system's journal. So a write that extends it adds 512 KiB of zeros, or 64 KiB after a large one.
+
+What remains undetected: damage to the last synced write when a power loss has also taken its empty frame, and a newest segment that is truncated or missing while the index is lost or older. Both equal a power loss or an older backup.
+A start verifies the newest segment. Damage in older ones is found when a value is read or copied.
+
+## Migration
+
+Pebble's files move to `database/legacy/`. Their keys are copied in order, one segment's size at a time, and each batch is synced before Pebble excises its range. Every step can be repeated, and nothing else is written until that directory is renamed.
+The data directory's version 3 stops earlier releases. Their `--predecessor-data` ignores that file and would have read an empty database, so `database/` also has a marker of a Pebble format that does not exist.
+
+The salvage of damaged tables survives as `pebbledb`, which only the migration and `--predecessor-data` use. Without it, one damaged footer would cost an archive every key in that table's range during its upgrade.
+
+## Wrong guesses
+
+- **One write of 512 KiB of zeros.** Blocks of 100 transfers then counted 2,951 written bytes a transfer, against Pebble's 999. The likely cause is that Linux caches a large write in large units and accounts a whole unit for each later sync, so the zeros are now written in pieces of 16 KiB.
+- **Keeping the segments in `database/`.** The runbook of 0.3.0 has operators move that directory away. With the segments beside it, that step loses nothing.
