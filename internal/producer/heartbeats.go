@@ -9,11 +9,14 @@ import (
 // repairDelay is how long a producer may lag before it is sent what it lacks, and the time between such sends.
 const repairDelay = 150 * time.Millisecond
 
+// isVoting returns wire.Heartbeat.IsVoting.
+func (p *Producer) isVoting() bool { return !p.backlog.IsBehind() && p.guard.WillVote(p.getBase()) }
+
 func (p *Producer) newHeartbeat() *wire.Heartbeat {
 	heartbeat := &wire.Heartbeat{
 		FinalNumber: p.Ledger.Store.GetHead().Header.Number, Height: p.getBase().Height, LateProducers: p.liveness.GetLateProducers(),
-		IsVoting: !p.backlog.IsBehind() && p.guard.WillVote(p.getBase()), Missing: p.server.ListMissingBlocks(),
-		ReferenceMS: p.clock.GetLocalReference(),
+		IsVoting: p.isVoting(), Missing: p.server.ListMissingBlocks(),
+		ReferenceMS: p.clock.GetLocalReference(), DelaysMS: p.liveness.ListDelaysMS(),
 	}
 	for _, session := range p.sessions {
 		if session.IsSealed() {
@@ -25,11 +28,18 @@ func (p *Producer) newHeartbeat() *wire.Heartbeat {
 
 func (p *Producer) sendHeartbeat() {
 	p.reportedHeight = p.getBase().Height
-	p.node.Network.Send(p.newHeartbeat(), p.node.Producers...)
+	heartbeat := p.newHeartbeat()
+	p.liveness.AddProbe(heartbeat)
+	p.node.Network.Send(heartbeat, p.node.Producers...)
 }
 
 func (p *Producer) handleHeartbeat(sender wire.Peer, heartbeat *wire.Heartbeat) {
 	p.liveness.HandleHeartbeat(sender, heartbeat)
+	if heartbeat.Probe != 0 {
+		answer := p.newHeartbeat()
+		answer.Echo = heartbeat.Probe
+		p.node.Network.Send(answer, sender)
+	}
 	if p.getBase().IsOpen() && !p.guard.IsFinished() {
 		p.guard.Advance(p.sessions)
 		p.publishStatus()

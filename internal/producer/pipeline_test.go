@@ -111,7 +111,7 @@ func TestVotesForDiscardedChildDoNotCountOnTheOlderParent(t *testing.T) {
 
 // Only producer 0 sees the prevote quorum of round 0. Round 1 decides another header, whose seal needs its second share.
 func TestSecondShareOfAProducerCompletesTheSeal(t *testing.T) {
-	n := newNetwork(t, 4, useShortInterval)
+	n := newNetwork(t, 4, func(options *testchain.Options) { options.BlockIntervalMS = 300 }) // Producer 2 has its turn at height 2.
 	n.startAll()
 	dropMessages(n, func(sender, receiver wire.Peer, _ *wire.ProposalBody) bool { return sender == 2 && receiver == 3 })
 	dropMessages(n, func(_, _ wire.Peer, batch *wire.Ordering) bool {

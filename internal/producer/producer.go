@@ -262,7 +262,7 @@ func (p *Producer) tick() {
 		p.metrics.unresponsiveHosts.Set(float64(len(absentHosts)))
 	}
 	if base := p.getBase(); base.IsOpen() {
-		p.liveness.Tick(base.Height, base.GetSizeAllowance())
+		p.liveness.Tick(base.GetSizeAllowance(), p.isVoting())
 		p.guard.Advance(p.sessions)
 		for _, session := range p.sessions {
 			session.Tick()

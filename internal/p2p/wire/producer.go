@@ -41,8 +41,12 @@ type Heartbeat struct {
 	ReferenceMS int64
 	// SealCount is the count of open instances, from Height on, whose seal the sender has.
 	SealCount uint8
-	// LateProducers has a bit for each producer whose rounds the sender skips because it is late.
+	// LateProducers has a bit for each producer whose rounds the sender skips because it is late or absent.
 	LateProducers uint64
+	// Probe is 0, or a nonce that the receiver returns at once, as the Echo of a heartbeat.
+	Probe, Echo uint64
+	// DelaysMS holds the delay that the sender measures of each producer. Leaders are nominated by it.
+	DelaysMS []uint16
 	// Missing holds, in ascending order, the numbers up to FinalNumber whose blocks the sender does not store.
 	Missing []BlockRange
 }
@@ -72,6 +76,8 @@ type Ordering struct {
 	Height     uint64
 	ParentHash protocol.Hash
 	Messages   []OrderingMessage
+	// NextLeader is 1 plus the index of the producer that the sender's current leader nominated for the next height, or 0.
+	NextLeader uint8
 }
 
 // GetInstanceID returns the instance of the messages.

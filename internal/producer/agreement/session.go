@@ -61,6 +61,10 @@ type Session struct {
 	// dueTime and waitStartTime are values of Loop.Elapsed. The current round's proposal is awaited since the latter.
 	dueTime, waitStartTime time.Duration
 	lateProposalCount      int
+	// timedOutLeaders has a bit for each producer whose proposal was awaited in vain.
+	timedOutLeaders uint64
+	// nominations holds each producer's latest wire.Ordering.NextLeader.
+	nominations []uint8
 	// buildRound is the round whose Build action waits for the due time or for lists, or ordering.NoRound.
 	buildRound int32
 	// isAwaitingClocks reports that the last attempt to build lacked a timestamp.
@@ -83,6 +87,7 @@ type Session struct {
 // signs nothing until Activate. No callback of options runs within the call.
 func NewSession(instance *instance.Instance, options *Options, dueDelay time.Duration) *Session {
 	s := &Session{Instance: instance, options: options, buildRound: ordering.NoRound, signatureCounts: map[wire.Peer]int{}}
+	s.Schedule, s.nominations = options.Liveness.GetSchedule(s.Epoch, s.Height), make([]uint8, len(s.Epoch.Producers))
 	s.Blocks = proposal.New(instance, options.Proposals, proposal.Events{
 		OnHeader:   s.completeSeal,
 		OnValid:    options.OnValid,
@@ -95,7 +100,7 @@ func NewSession(instance *instance.Instance, options *Options, dueDelay time.Dur
 	})
 	s.DueUptime, s.dueTime, s.nextResend = s.Uptime+dueDelay, s.Loop.Elapsed()+dueDelay, s.Uptime+dueDelay+resendInterval
 	s.Loop.After(dueDelay, s.BuildIfReady)
-	config := ordering.Config{Height: s.Height, ProducerCount: len(s.Epoch.Producers), Self: s.GetOwnIndex(), Passive: true}
+	config := ordering.Config{Schedule: s.Schedule, ProducerCount: len(s.Epoch.Producers), Self: s.GetOwnIndex(), Passive: true}
 	machine, actions := ordering.Start(config, options.Log.listMessages(s.ID))
 	s.machine = machine
 	s.executeActions(actions)
@@ -133,7 +138,7 @@ func (s *Session) sendAfterSync(messages *wire.Ordering, send func()) {
 }
 
 func (s *Session) newOrdering(messages ...ordering.Message) *wire.Ordering {
-	return &wire.Ordering{Height: s.Height, ParentHash: s.ID.ParentHash, Messages: encodeOrderingMessages(messages...)}
+	return &wire.Ordering{Height: s.Height, ParentHash: s.ID.ParentHash, Messages: encodeOrderingMessages(messages...), NextLeader: s.getLeadersNomination()}
 }
 
 // IsVoting reports whether Activate was called.
@@ -162,10 +167,13 @@ func (s *Session) SetSealed(sealed *protocol.SealedHeader) {
 		lastRound = s.decision.Round
 	}
 	if lastRound == 0 {
-		s.options.Liveness.ObserveSeal(max(s.Loop.Elapsed()-s.dueTime, 0))
+		s.options.Liveness.ObserveSeal(s.Epoch.ProducerPeers[s.GetLeaderIndex(0)], max(s.Loop.Elapsed()-s.dueTime, 0))
+	}
+	for _, index := range liveness.ListSkippedProducers(s.Epoch, s.Height, s.Schedule) {
+		s.options.Recorder.RecordTurn(index, true)
 	}
 	for round := range lastRound + 1 {
-		s.options.Recorder.RecordTurn(ordering.GetLeader(s.Height, round, len(s.Epoch.Producers)), round < lastRound)
+		s.options.Recorder.RecordTurn(s.GetLeaderIndex(round), round < lastRound)
 	}
 }
 
@@ -179,6 +187,7 @@ func (s *Session) HasReleasedShare() bool { return s.IsOpen() && s.sealer.HasRel
 func (s *Session) HandleMessage(sender wire.Peer, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Ordering:
+		s.setNomination(sender, message.NextLeader)
 		s.handleOrdering(sender, message)
 	case *wire.SealShare:
 		s.sealer.HandleShare(sender, message)
@@ -267,6 +276,9 @@ func (s *Session) executeActions(actions []ordering.Action) {
 // its seal share along: a quorum of those shares is a quorum of locks in the lowest round, which fixes the decision.
 // Shares of later rounds could be combined across rounds.
 func (s *Session) signAndSend(send ordering.Send) {
+	if send.Message.Step == ordering.Propose {
+		s.nominateNextLeader()
+	}
 	outgoing, hash := s.newOrdering(append(slices.Clone(send.Justification), send.Message)...), protocol.Hash(send.Message.Value)
 	own := outgoing.Messages[len(outgoing.Messages)-1:]
 	own[0].Signature = s.options.NodeKey.Sign(BuildOrderingMessage(s.Chain, s.ID, &own[0]))

@@ -12,8 +12,6 @@ const (
 	// shortTimeoutDivisor relates the other timeouts, which wait only for votes, to the propose timeout.
 	shortTimeoutDivisor = 3
 	maxTimeout          = 30 * time.Second
-	// A leader that missed its turn is skipped for missedTurnPenaltyFactor timeouts.
-	missedTurnPenaltyFactor = 20
 	// A timeout waits for this producer's own execution of a block in steps, up to maxTimeoutExtension.
 	timeoutExtensionStep = 10 * time.Millisecond
 	maxTimeoutExtension  = 2 * time.Second
@@ -22,7 +20,7 @@ const (
 // SuspectLeader skips the round of a suspected leader, usually long before the block is due. After one turn of
 // every producer only timeouts end a round, so that inconsistent suspicions cannot prevent a decision.
 func (s *Session) SuspectLeader() {
-	if int(s.GetRound()) < len(s.Epoch.Producers) && s.options.Liveness.IsSuspected(s.GetLeader()) {
+	if int(s.GetRound()) < len(s.Epoch.Producers) && (s.options.Liveness.IsSuspected(s.GetLeader()) || s.timedOutLeaders>>s.machine.Leader()&1 == 1) {
 		s.executeActions(s.machine.SuspectLeader(s.GetRound()))
 	}
 }
@@ -36,6 +34,9 @@ func (s *Session) startTimeout(timeout ordering.StartTimeout) {
 		divisor, dueDelay = 1, max(s.dueTime-s.Loop.Elapsed(), 0)
 		s.waitStartTime = s.Loop.Elapsed() + dueDelay
 		s.Loop.Post(s.SuspectLeader)
+		if failed := timeout.Round - 1; failed >= 0 {
+			s.options.Liveness.ObserveFailedRound(s.Epoch, s.Height, failed, s.GetLeaderIndex(failed))
+		}
 	}
 	base := min(s.options.Liveness.GetTimeout()<<min(s.lateProposalCount, 8), s.options.ProposeTimeout)
 	if growth := min(int(timeout.Round)-s.Epoch.GetFaultLimit(), 1000); growth > 0 {
@@ -55,8 +56,7 @@ func (s *Session) GetSizeAllowance() time.Duration {
 func (s *Session) handleValidity(hash protocol.Hash, isValid bool) {
 	if isValid && s.waitStartTime > 0 && s.GetLeader() != s.Self {
 		delay := s.Loop.Elapsed() - s.waitStartTime
-		s.options.Recorder.RecordProposal(s.GetLeader(), delay, delay > s.options.Liveness.GetTimeout()/2)
-		s.options.Liveness.ObserveProposal(delay)
+		s.options.Recorder.RecordProposal(s.GetLeader(), delay, s.options.Liveness.ObserveProposal(s.GetLeader(), delay))
 		s.waitStartTime = 0
 	}
 	s.executeActions(s.machine.SetValidity(hash, isValid))
@@ -74,7 +74,7 @@ func (s *Session) expireTimeout(timeout ordering.StartTimeout, extension time.Du
 	leader, actions := s.GetLeader(), s.machine.ExpireTimeout(timeout)
 	if timeout.Kind == ordering.ProposeTimeout && len(actions) > 0 && !s.options.Liveness.IsSuspected(leader) {
 		s.lateProposalCount++
-		s.options.Liveness.Penalize(leader, missedTurnPenaltyFactor*s.options.Liveness.GetTimeout())
+		s.timedOutLeaders |= 1 << s.Epoch.GetProducerIndex(leader)
 		s.options.Admission.HandleProposalTimeout()
 		s.Logger.Info("no valid proposal in time", "height", s.Height, "round", timeout.Round, "leader", leader)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/internal/producer/ordering"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -31,6 +32,8 @@ type Instance struct {
 	ParentChanges *state.ChangeSet
 	// Void is the void certificate of the previous height, or nil if that height is Parent's.
 	Void *protocol.VoidCertificate
+	// Schedule is set once, when the instance's session starts.
+	Schedule ordering.Schedule
 
 	stageTimes map[string]time.Time
 }
@@ -55,6 +58,11 @@ func (i *Instance) IsOpen() bool { return !i.Loop.IsClosed() }
 
 // GetOwnIndex returns the index of this producer in Epoch.
 func (i *Instance) GetOwnIndex() int { return i.Epoch.GetProducerIndex(i.Self) }
+
+// GetLeaderIndex returns the index of the producer that leads round.
+func (i *Instance) GetLeaderIndex(round int32) int {
+	return i.Schedule.GetLeader(round, len(i.Epoch.Producers))
+}
 
 // GetNumber returns the number of the instance's block.
 func (i *Instance) GetNumber() uint64 { return i.Parent.Number + 1 }

@@ -1,4 +1,4 @@
-// Package liveness tracks which producers are running and on time, from their heartbeats.
+// Package liveness tracks which producers are running and on time, from their heartbeats, and selects leaders among them.
 package liveness
 
 import (
@@ -7,7 +7,6 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/producer/ordering"
 )
 
 const (
@@ -25,9 +24,11 @@ type Table struct {
 	// proposalDelays and sealDelays determine timeout.
 	proposalDelays, sealDelays delayWindow
 	timeout, maxTimeout        time.Duration
-	// allowance is the last argument of Tick.
-	allowance  time.Duration
-	checkpoint checkpoint
+	// probes holds those of the last probeWindow, oldest first. nextProbeTime is a value of Loop.Elapsed.
+	probes        []probe
+	nextProbeTime time.Duration
+	// nominations is indexed by height modulo its length.
+	nominations [nominationCount]Nomination
 	// skippedSince is the last value of Loop.Elapsed at which the other producers did not count this one as late.
 	skippedSince time.Duration
 	isTooSlow    bool
@@ -38,8 +39,15 @@ type peerState struct {
 	heartbeat      *wire.Heartbeat
 	lastHeard      time.Duration
 	isDisconnected bool
-	// lateUntil is the uptime until which the producer is skipped for being late.
-	lateUntil time.Duration
+	// echoedTime is the send time of the latest probe whose nonce has returned. Probes up to absentTime do not count.
+	echoedTime, absentTime time.Duration
+	responseDelay          time.Duration
+	// isLate reports a long responseDelay, and isOverdue a probe that is still unanswered after as long.
+	isLate, isOverdue bool
+	// lateProposalDelay is the delay of the producer's last proposal if that was late, and unknownDelay after a failed round.
+	lateProposalDelay time.Duration
+	// skippableUntil is the uptime until which a nomination may take the producer's turn.
+	skippableUntil time.Duration
 }
 
 // NewTable returns a table without heartbeats. maxTimeout bounds GetTimeout.
@@ -52,8 +60,9 @@ func NewTable(environment *environment.Environment, maxTimeout time.Duration) *T
 
 // HandleHeartbeat records a producer's heartbeat.
 func (t *Table) HandleHeartbeat(producer wire.Peer, heartbeat *wire.Heartbeat) {
-	t.observeHeartbeatGap(producer)
 	t.peers[producer].heartbeat, t.peers[producer].lastHeard = heartbeat, t.Uptime
+	t.recordAnswer(producer, heartbeat)
+	t.updateSkippableProducers(heartbeat.LateProducers)
 }
 
 // SetConnected records the state of the connection to producer.
@@ -91,27 +100,22 @@ func (t *Table) CountHeardWithin(maxAge time.Duration) int {
 	return count
 }
 
-// IsSuspected reports whether another producer is unlikely to propose. At the start, one that has not connected yet
-// gets suspicionTimeout.
+// IsSuspected reports whether another producer is unlikely to propose in time.
 func (t *Table) IsSuspected(producer wire.Peer) bool {
+	return t.isAbsent(producer) || t.peers[producer].isLate || t.peers[producer].isOverdue
+}
+
+// isAbsent reports whether another producer is silent or does not vote. At the start, one that has not connected yet
+// gets suspicionTimeout.
+func (t *Table) isAbsent(producer wire.Peer) bool {
 	if producer == t.Self || t.peers[producer].heartbeat == nil && t.Uptime <= suspicionTimeout {
 		return false
 	}
 	heartbeat := t.GetHeartbeat(producer)
-	return heartbeat == nil || !heartbeat.IsVoting || t.Uptime < t.peers[producer].lateUntil
+	return heartbeat == nil || !heartbeat.IsVoting
 }
 
 // ListSuspected returns the producers for which IsSuspected holds.
 func (t *Table) ListSuspected() []wire.Peer {
 	return slices.DeleteFunc(slices.Clone(t.Producers), func(producer wire.Peer) bool { return !t.IsSuspected(producer) })
-}
-
-// PredictLeader returns the producer that is expected to propose the block of height.
-func (t *Table) PredictLeader(height uint64) wire.Peer {
-	producers := t.GetCurrentEpoch().ProducerPeers
-	for round := int32(0); ; round++ {
-		if leader := producers[ordering.GetLeader(height, round, len(producers))]; !t.IsSuspected(leader) {
-			return leader
-		}
-	}
 }

@@ -9,7 +9,7 @@ import (
 
 // Config identifies a machine.
 type Config struct {
-	Height        uint64
+	Schedule      Schedule
 	ProducerCount int
 	// Self is the index of this producer.
 	Self int
@@ -67,6 +67,12 @@ type roundProgress struct {
 func Start(config Config, log []Message) (*Machine, []Action) {
 	if config.Self < 0 || config.Self >= config.ProducerCount {
 		panic(fmt.Sprintf("ordering: Self %d is not an index of %d producers", config.Self, config.ProducerCount))
+	}
+	// An own proposal must restore its position, even if the restart has lost the nomination behind it.
+	if slices.ContainsFunc(log, func(message Message) bool {
+		return message.Step == Propose && message.Round == 0 && message.Signer == config.Self
+	}) {
+		config.Schedule.FirstLeader = config.Self
 	}
 	quorumSize := protocol.Quorum(config.ProducerCount)
 	m := &Machine{
@@ -173,5 +179,5 @@ func (m *Machine) GetResends() []Message {
 }
 
 func (m *Machine) getLeader(round int32) int {
-	return GetLeader(m.config.Height, round, m.config.ProducerCount)
+	return m.config.Schedule.GetLeader(round, m.config.ProducerCount)
 }

@@ -85,11 +85,11 @@ func makeVotes(step Step, round int32, value Value, signers ...int) []Message {
 
 // makeProposal returns a proposal for height 0 of four producers.
 func makeProposal(round int32, value Value, validRound int32) Message {
-	return Message{Step: Propose, Round: round, Signer: GetLeader(0, round, 4), Value: value, ValidRound: validRound}
+	return Message{Step: Propose, Round: round, Signer: Schedule{}.GetLeader(round, 4), Value: value, ValidRound: validRound}
 }
 
 func TestSingleProducerDecidesItsOwnValue(t *testing.T) {
-	d := startDriver(Config{Height: 7, ProducerCount: 1})
+	d := startDriver(Config{ProducerCount: 1})
 	d.perform(d.machine.ProposeValue(0, valueA))
 	if decision, ok := findAction[Decide](d.actions); !ok || decision.Value != valueA {
 		t.Fatalf("actions %+v, expected a decision for valueA", d.actions)
@@ -212,4 +212,13 @@ func TestSpamNeitherAdvancesTheRoundNorGrowsMemory(t *testing.T) {
 	if d.machine.IsUseful(Message{Step: Prevote, Value: valueB}) || !d.machine.IsUseful(Message{Step: Prevote, Signer: 2}) {
 		t.Fatal("IsUseful must refuse a spammer's conflicting vote and accept another signer's first vote")
 	}
+}
+
+func TestRestartKeepsAnOwnProposalWithoutItsNomination(t *testing.T) {
+	d := startDriver(Config{Schedule: Schedule{FirstLeader: 2}, ProducerCount: 4, Self: 2})
+	d.isValidationManual = true
+	d.perform(d.machine.ProposeValue(0, valueA))
+	d.config.Schedule, d.isValidationManual = Schedule{}, false
+	d.restart()
+	d.requireLastSent(t, Prevote, 0, valueA)
 }

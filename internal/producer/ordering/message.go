@@ -45,9 +45,3 @@ type position struct {
 func (p position) isBefore(other position) bool {
 	return p.round < other.round || p.round == other.round && p.step < other.step
 }
-
-// GetLeader returns the index of the producer that proposes in round, which must not be negative.
-func GetLeader(height uint64, round int32, producerCount int) int {
-	count := uint64(producerCount)
-	return int((height%count + uint64(round)) % count)
-}

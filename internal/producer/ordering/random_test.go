@@ -30,7 +30,8 @@ type simulatedProducer struct {
 // network runs producers over lossy links until healedAt, and over timely links afterwards.
 type network struct {
 	random *rand.Rand
-	height uint64
+	// leaders is the schedule that most starts use. The others draw their own FirstLeader.
+	leaders Schedule
 	// producers holds nil for a Byzantine producer.
 	producers     []*simulatedProducer
 	now, healedAt int
@@ -82,7 +83,11 @@ func (n *network) broadcast(from int, messages []Message) {
 func (n *network) restart(self int) {
 	if p := n.producers[self]; p != nil {
 		var actions []Action
-		p.machine, actions = Start(Config{Height: n.height, ProducerCount: len(n.producers), Self: self}, p.log)
+		leaders := n.leaders
+		if n.random.IntN(4) == 0 {
+			leaders.FirstLeader = n.random.IntN(len(n.producers))
+		}
+		p.machine, actions = Start(Config{Schedule: leaders, ProducerCount: len(n.producers), Self: self}, p.log)
 		p.hasDecided = false
 		n.perform(self, actions)
 	}
@@ -188,7 +193,8 @@ func (n *network) injectFaults() {
 func runNetwork(seed uint64, producerCount int, dropsJustifications bool) (int, error) {
 	random := rand.New(rand.NewPCG(seed, uint64(producerCount)))
 	n := &network{
-		random: random, height: seed, healedAt: 1 + random.IntN(800), lossRate: random.Float64() * 0.6,
+		random: random, leaders: Schedule{FirstLeader: random.IntN(producerCount), TermOwner: random.IntN(producerCount)},
+		healedAt: 1 + random.IntN(800), lossRate: random.Float64() * 0.6,
 		producers: make([]*simulatedProducer, producerCount), events: map[int][]func(){}, signed: map[[3]int]Value{},
 		values: []Value{invalidValue, {2}, {3}}, dropsJustifications: dropsJustifications,
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/producer/ordering"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -19,7 +18,7 @@ func (s *Candidates) HandleBody(sender wire.Peer, body *wire.ProposalBody, round
 		return
 	}
 	s.offers[sender] = body
-	if s.Epoch.GetProducerIndex(sender) == ordering.GetLeader(s.Height, round, len(s.Epoch.Producers)) && round >= s.nextEagerRound {
+	if s.Epoch.GetProducerIndex(sender) == s.GetLeaderIndex(round) && round >= s.nextEagerRound {
 		s.nextEagerRound = round + 1
 		s.requireCandidate(hash, sender)
 	}

@@ -1,0 +1,155 @@
+package liveness
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+// A probe is a heartbeat with a nonce. Its delay at a producer is the time until that producer has returned the nonce and
+// reached the probe's height. So the delay includes distance, stalls and lag, and no producer can understate its own.
+const (
+	// probeWindow is the age up to which probes count.
+	probeWindow = 2500 * time.Millisecond
+	// A producer's response delay is the longest delay in the window, without one of every outlierDivisor probes.
+	outlierDivisor = 16
+	minProbeCount  = 3
+	// unknownDelay exceeds every measured delay, and is the most that wire.Heartbeat.DelaysMS holds.
+	unknownDelay = math.MaxUint16 * time.Millisecond
+	// minSkippedTime is how long the other producers skip this one before it reports that it is too slow.
+	minSkippedTime = 6 * time.Second
+)
+
+type probe struct {
+	nonce, height uint64
+	// sendTime is a value of Loop.Elapsed. sendUptime does not count the time for which this process was stopped.
+	sendTime, sendUptime time.Duration
+	// delays holds the producers that have answered.
+	delays map[wire.Peer]time.Duration
+}
+
+// AddProbe makes a heartbeat for all producers a probe, unless short blocks have just caused one.
+// With long blocks, the heartbeat that announces a height must be a probe, or a lag would show only in some phases.
+func (t *Table) AddProbe(heartbeat *wire.Heartbeat) {
+	now := t.Loop.Elapsed()
+	if now < t.nextProbeTime && t.GetCurrentEpoch().BlockInterval() <= HeartbeatInterval {
+		return
+	}
+	t.probes = slices.DeleteFunc(t.probes, func(old probe) bool { return now-old.sendTime > probeWindow })
+	for _, producer := range t.Producers {
+		t.peers[producer].responseDelay = t.computeResponseDelay(producer)
+	}
+	heartbeat.Probe, t.nextProbeTime = t.Random.Uint64()|1, now+HeartbeatInterval*3/4
+	t.probes = append(t.probes, probe{heartbeat.Probe, heartbeat.Height, now, t.Uptime, map[wire.Peer]time.Duration{}})
+}
+
+// recordAnswer takes any heartbeat. A returned nonce also stands for the earlier ones, which may have been lost.
+func (t *Table) recordAnswer(producer wire.Peer, heartbeat *wire.Heartbeat) {
+	peer := &t.peers[producer]
+	for _, probe := range slices.Backward(t.probes) {
+		if probe.nonce == heartbeat.Echo {
+			peer.echoedTime = max(peer.echoedTime, probe.sendTime)
+		}
+		if _, isAnswered := probe.delays[producer]; !isAnswered && probe.sendTime <= peer.echoedTime && probe.height <= heartbeat.Height {
+			probe.delays[producer] = t.Loop.Elapsed() - probe.sendTime
+		}
+	}
+}
+
+// computeResponseDelay counts an unanswered probe with its age.
+func (t *Table) computeResponseDelay(producer wire.Peer) time.Duration {
+	var delays []time.Duration
+	for _, probe := range t.probes {
+		if delay, isAnswered := probe.delays[producer]; probe.sendTime <= t.peers[producer].absentTime {
+			continue
+		} else if isAnswered {
+			delays = append(delays, delay)
+		} else {
+			delays = append(delays, t.Loop.Elapsed()-probe.sendTime)
+		}
+	}
+	if slices.Sort(delays); len(delays) < minProbeCount {
+		return unknownDelay
+	}
+	return delays[len(delays)-1-len(delays)/outlierDivisor]
+}
+
+// computePendingDelay returns the age of producer's oldest unanswered probe.
+func (t *Table) computePendingDelay(producer wire.Peer) time.Duration {
+	if t.isAbsent(producer) {
+		return unknownDelay
+	}
+	for _, probe := range t.probes {
+		if _, isAnswered := probe.delays[producer]; !isAnswered && probe.sendTime > t.peers[producer].absentTime {
+			return t.Uptime - probe.sendUptime
+		}
+	}
+	return 0
+}
+
+// findOutliers returns a bit for each handle in Producers whose known delay exceeds that of the fastest quorum by over margin.
+// So a slow network, or a stall of this producer, counts against nobody, nor does a delay that every quorum has.
+func (t *Table) findOutliers(getDelay func(wire.Peer) time.Duration, margin time.Duration) (positions uint64) {
+	delays := make([]time.Duration, len(t.Producers), len(t.Producers)+1)
+	for position, producer := range t.Producers {
+		delays[position] = getDelay(producer)
+	}
+	quorumDelay := slices.Sorted(slices.Values(append(delays, 0)))[t.GetCurrentEpoch().ProducerQuorum()-1]
+	for position, delay := range delays {
+		if delay != unknownDelay && delay > quorumDelay+margin {
+			positions |= 1 << position
+		}
+	}
+	return positions
+}
+
+// Tick finds the producers that answer one timeout later than a quorum does. Only a producer's own answers count against it.
+// allowance extends the timeout for large blocks. isVoting is wire.Heartbeat.IsVoting of this producer.
+func (t *Table) Tick(allowance time.Duration, isVoting bool) {
+	late := t.findOutliers(func(producer wire.Peer) time.Duration { return t.peers[producer].responseDelay }, t.timeout+allowance)
+	overdue := t.findOutliers(t.computePendingDelay, t.timeout+allowance)
+	for position, producer := range t.Producers {
+		peer := &t.peers[producer]
+		peer.isLate, peer.isOverdue = late>>position&1 == 1, overdue>>position&1 == 1
+		// A producer that returns from an outage is measured afresh.
+		if peer.heartbeat == nil || !peer.heartbeat.IsVoting || peer.isDisconnected || t.Uptime-peer.lastHeard > probeWindow {
+			peer.absentTime = t.Loop.Elapsed()
+		}
+	}
+	epoch := t.GetCurrentEpoch()
+	// A producer that skips more than the faulty ones has a fault itself. Ignoring it keeps some producer admitting.
+	isSkipping := func(heartbeat *wire.Heartbeat) bool {
+		return heartbeat.LateProducers>>epoch.GetProducerIndex(t.Self)&1 == 1 && bits.OnesCount64(heartbeat.LateProducers) <= epoch.GetFaultLimit()
+	}
+	if !isVoting || t.CountMatches(isSkipping) <= epoch.GetFaultLimit() {
+		t.skippedSince = t.Loop.Elapsed()
+	}
+	t.isTooSlow = t.Loop.Elapsed()-t.skippedSince >= minSkippedTime
+}
+
+// GetLateProducers returns wire.Heartbeat.LateProducers.
+func (t *Table) GetLateProducers() (producers uint64) {
+	for index, producer := range t.GetCurrentEpoch().ProducerPeers {
+		if t.isAbsent(producer) || t.peers[producer].isLate {
+			producers |= 1 << index
+		}
+	}
+	return producers
+}
+
+// ListDelaysMS returns wire.Heartbeat.DelaysMS.
+func (t *Table) ListDelaysMS() []uint16 {
+	producers := t.GetCurrentEpoch().ProducerPeers
+	delays := make([]uint16, len(producers))
+	for index, producer := range producers {
+		peer := &t.peers[producer]
+		delays[index] = uint16(min(max(peer.responseDelay, peer.lateProposalDelay), unknownDelay).Milliseconds())
+	}
+	return delays
+}
+
+// IsTooSlow reports whether more producers than can be faulty have skipped this one as late for minSkippedTime.
+func (t *Table) IsTooSlow() bool { return t.isTooSlow }

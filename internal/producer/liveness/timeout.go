@@ -1,0 +1,75 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+// The timeout is timeoutFactor times the median of the last sampleCount proposals, which a minority of leaders cannot
+// move. It is at least minTimeout, and 1/timeoutFactor block intervals.
+// It is also at least orderingPercent of the median time to a seal. When blocks follow each other without a pause, most
+// proposals arrive almost at once, and only that time shows how late a distant leader starts and how far it sends.
+const (
+	orderingPercent = 150
+	timeoutFactor   = 4
+	sampleCount     = 15
+	minTimeout      = 50 * time.Millisecond
+)
+
+type delaySample struct {
+	leader wire.Peer
+	delay  time.Duration
+}
+
+// delayWindow holds the last sampleCount delays, oldest first.
+type delayWindow []delaySample
+
+// addSample keeps so few samples of one leader that faultLimit leaders cannot supply half of a full window.
+func (w *delayWindow) addSample(sample delaySample, faultLimit int) {
+	isSameLeader := func(old delaySample) bool { return old.leader == sample.leader }
+	otherCount := len(slices.DeleteFunc(slices.Clone(*w), isSameLeader))
+	if len(*w)-otherCount >= max(sampleCount/(2*faultLimit+1), 1) {
+		index := slices.IndexFunc(*w, isSameLeader)
+		*w = slices.Delete(*w, index, index+1)
+	}
+	*w = append((*w)[max(0, len(*w)+1-sampleCount):], sample)
+}
+
+// getMedian returns 0 without a sample.
+func (w delayWindow) getMedian() time.Duration {
+	if len(w) == 0 {
+		return 0
+	}
+	delays := make([]time.Duration, len(w))
+	for index, sample := range w {
+		delays[index] = sample.delay
+	}
+	slices.Sort(delays)
+	return delays[len(w)/2]
+}
+
+// ObserveProposal records the time from a block being due to this producer having validated leader's proposal.
+// It reports whether the proposal took over half of the timeout.
+func (t *Table) ObserveProposal(leader wire.Peer, delay time.Duration) (isLate bool) {
+	epoch, peer := t.GetCurrentEpoch(), &t.peers[leader]
+	if isLate, peer.lateProposalDelay = delay > t.timeout/2, 0; isLate {
+		peer.lateProposalDelay = delay
+	}
+	t.proposalDelays.addSample(delaySample{leader, delay}, epoch.GetFaultLimit())
+	measured := max(timeoutFactor*t.proposalDelays.getMedian(), t.sealDelays.getMedian()*orderingPercent/100)
+	t.timeout = min(max(measured, minTimeout, epoch.BlockInterval()/timeoutFactor), t.maxTimeout)
+	return isLate
+}
+
+// ObserveSeal records the time from a block being due to its seal in the first round, which leader led.
+func (t *Table) ObserveSeal(leader wire.Peer, delay time.Duration) {
+	t.sealDelays.addSample(delaySample{leader, delay}, t.GetCurrentEpoch().GetFaultLimit())
+}
+
+// ResetTimeout discards the samples, as at the start. After a sudden rise of latency, their median would fail rounds for several heights.
+func (t *Table) ResetTimeout() { t.proposalDelays, t.sealDelays, t.timeout = nil, nil, t.maxTimeout }
+
+// GetTimeout returns the longest wait for the proposal of a small block.
+func (t *Table) GetTimeout() time.Duration { return t.timeout }
