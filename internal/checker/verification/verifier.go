@@ -24,7 +24,7 @@ type Options struct {
 	// WorkerCount bounds the concurrent verifications of one block's draw 0 buckets. 0 is the same as 1.
 	WorkerCount int
 	// Fetch is relay.Receiver.Fetch.
-	Fetch func(header *protocol.Header, bucket uint32, isSource func(producer wire.Peer) bool, callback func(*protocol.BucketData))
+	Fetch func(header *protocol.Header, committees *protocol.Committees, bucket uint32, isSource func(producer wire.Peer) bool, callback func(*protocol.BucketData))
 	// OnValid receives each valid bucket outside the loop.
 	OnValid func(*protocol.BlockContext, *protocol.BucketData, protocol.BucketResult)
 }
@@ -123,7 +123,7 @@ func (v *Verifier) FetchBucket(committee wire.Committee) {
 	isSource := func(producer wire.Peer) bool {
 		return fetched.isFirst || fetched.requesters&v.getProducerBit(producer) != 0
 	}
-	v.options.Fetch(v.header, committee.Bucket, isSource, func(data *protocol.BucketData) {
+	v.options.Fetch(v.header, v.committees, committee.Bucket, isSource, func(data *protocol.BucketData) {
 		fetched.data = data
 		if fetched.isFirst {
 			v.batcher.Add(fetched, data.Current.Descriptor.TransactionCount)

@@ -40,7 +40,7 @@ func TestOwnBucketGoesFirstAndThenTheMostRequestedBackups(t *testing.T) {
 	var offsets []uint32
 	verifier := verification.NewVerifier(&verification.Options{
 		Loop: scheduler.NewLoop(), Checkers: []uint32{0},
-		Fetch: func(_ *protocol.Header, bucket uint32, _ func(wire.Peer) bool, done func(*protocol.BucketData)) {
+		Fetch: func(_ *protocol.Header, _ *protocol.Committees, bucket uint32, _ func(wire.Peer) bool, done func(*protocol.BucketData)) {
 			done(&block.Buckets[bucket])
 		},
 		OnValid: func(_ *protocol.BlockContext, data *protocol.BucketData, _ protocol.BucketResult) {

@@ -56,7 +56,7 @@ func TestChildIsVerifiedAtOnceAndSignedOnlyOnceItIsJustified(t *testing.T) {
 		MaySign:   func(*protocol.Header) bool { return true }, GetHoldDelay: func(uint64) time.Duration { return 0 },
 		Verification: verification.Options{
 			Loop: e.Loop, Checkers: keys.ListCheckers(),
-			Fetch: func(header *protocol.Header, bucket uint32, _ func(wire.Peer) bool, done func(*protocol.BucketData)) {
+			Fetch: func(header *protocol.Header, _ *protocol.Committees, bucket uint32, _ func(wire.Peer) bool, done func(*protocol.BucketData)) {
 				e.Loop.Post(func() { done(&built[header.Height-1].Buckets[bucket]) })
 			},
 			OnValid: func(block *protocol.BlockContext, _ *protocol.BucketData, _ protocol.BucketResult) {

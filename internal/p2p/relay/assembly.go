@@ -33,6 +33,11 @@ func (a *assembly) findNextSender(index int) wire.Peer {
 	return a.slots[index].sender
 }
 
+// isPulled reports whether this host has asked for shard.
+func (a *assembly) isPulled(shard *wire.Shard) bool {
+	return int(shard.Index) < len(a.slots) && a.slots[shard.Index].isPulled
+}
+
 // collectShard adds a shard that passed isShardValid to an incomplete fetch, and reports whether it is valid and new.
 func (r *Receiver) collectShard(block *incomingBlock, current *fetch, sender wire.Peer, shard *wire.Shard) bool {
 	if shard.Count == 1 {

@@ -13,7 +13,8 @@ import (
 )
 
 var (
-	bucketTransfersFlag = flag.Int("bucket-transfers", 32, "the transfers for which BenchmarkRegimes uses one more bucket")
+	bucketTransfersFlag = flag.Int("bucket-transfers", 128, "the transfers for which BenchmarkRegimes uses one more bucket")
+	blockCountFlag      = flag.Int("blocks", 6, "the blocks that BenchmarkRegimes measures")
 	uploadMbitFlag      = flag.Int("upload-mbit", NewDefaultSettings().UploadMbit, "Settings.UploadMbit in BenchmarkRegimes")
 )
 
@@ -24,6 +25,10 @@ type regime struct {
 	// The zero values stand for 3 ms, 1 Gbit/s without loss, and the count that bucketTransfersFlag gives.
 	roundTripMS, homeMbit, bucketCount int
 	isRegional                         bool
+	// hostMbit, if not 0, limits a host's link without loss.
+	hostMbit, hostsPerTunnel int
+	// validationMS holds the times from the seal at which the producers have validated, or nothing for 20 ms before it.
+	validationMS []int
 }
 
 var regimes = []regime{
@@ -43,7 +48,20 @@ var regimes = []regime{
 	{name: "992-regional-20000", hostCount: 992, transferCount: 2000, intervalMS: 100, isRegional: true},
 	{name: "992-regional-50000", hostCount: 992, transferCount: 5000, intervalMS: 100, isRegional: true},
 	{name: "992-regional-200000", hostCount: 992, transferCount: 40_000, intervalMS: 200, isRegional: true},
+	// These have the validation times of the median block of a run on machines.
+	{name: "tunnel-lan-5000", hostCount: 992, transferCount: 5000, intervalMS: 1000, hostsPerTunnel: 8, validationMS: lanValidationMS},
+	{name: "tunnel-regional-5000", hostCount: 992, transferCount: 400, intervalMS: 80, isRegional: true, hostsPerTunnel: 8, validationMS: regionalValidationMS},
+	{name: "tunnel-regional-20000", hostCount: 992, transferCount: 3000, intervalMS: 150, isRegional: true, hostsPerTunnel: 8, validationMS: regionalValidationMS},
+	{name: "tunnel-lan-80000", hostCount: 992, transferCount: 80_000, intervalMS: 1000, hostsPerTunnel: 8, validationMS: largeValidationMS},
+	{name: "links-regional-20000", hostCount: 992, transferCount: 3000, intervalMS: 150, isRegional: true, hostMbit: 300, validationMS: regionalValidationMS},
+	{name: "links-lan-24000", hostCount: 992, transferCount: 24_000, intervalMS: 1000, hostMbit: 90, validationMS: largeValidationMS},
 }
+
+var (
+	lanValidationMS      = []int{-28, -14, -13, -12, -10, -9, -5, 70}
+	regionalValidationMS = []int{-75, -63, -50, -48, -42, -35, -25, -10}
+	largeValidationMS    = []int{-350, -240, -180, -150, -110, -40, 50, 330}
+)
 
 var faultKinds = []struct {
 	name   string
@@ -63,20 +81,21 @@ var faultKinds = []struct {
 // BenchmarkRegimes reports the simulated time from the seal until enough hosts have verified their buckets, and the
 // traffic. Producers never learn of a fault, so each block is like the one in which it begins. Run it with -benchtime=1x.
 func BenchmarkRegimes(b *testing.B) {
-	const warmUpCount, blockCount = 3, 6
+	blockCount := *blockCountFlag
+	warmUpCount := blockCount / 2
 	for _, r := range regimes {
 		for _, fault := range faultKinds {
 			b.Run(r.name+"/"+fault.name, func(b *testing.B) {
 				c, transferCount := r.createCluster(b)
 				for range warmUpCount {
-					c.measureQuorumTime(transferCount)
+					c.measureQuorumTime(transferCount, r.validationMS)
 				}
 				fault.inject(c)
 				pullCount := c.sumStatistics().ProducerPulls
 				c.resetTraffic()
 				var durations []float64
 				for range blockCount {
-					durations = append(durations, c.measureQuorumTime(transferCount).Seconds()*1000)
+					durations = append(durations, c.measureQuorumTime(transferCount, r.validationMS).Seconds()*1000)
 				}
 				slices.Sort(durations)
 				hosts, divisor := c.machines[c.producerCount:], float64(blockCount*c.hostCount)
@@ -102,10 +121,10 @@ func (r regime) createCluster(t testing.TB) (c *testCluster, transferCount int) 
 	options := newClusterOptions()
 	options.hostCount, options.checkersPerHost, options.bucketCount, options.settings.UploadMbit = r.hostCount, 20, 100, *uploadMbitFlag
 	options.interval, options.roundTrip = time.Duration(r.intervalMS)*time.Millisecond, time.Duration(cmp.Or(r.roundTripMS, 3))*time.Millisecond
-	if r.isRegional {
+	if options.hostsPerTunnel = r.hostsPerTunnel; r.isRegional {
 		options.siteRoundTripsMS = regionalRoundTripsMS
 	}
-	if r.homeMbit > 0 {
+	if options.hostMbit = cmp.Or(r.hostMbit, options.hostMbit); r.homeMbit > 0 {
 		options.hostMbit, options.packetLossRate = r.homeMbit, 0.01
 	}
 	usedCount := cmp.Or(r.bucketCount, min((r.transferCount+*bucketTransfersFlag-1) / *bucketTransfersFlag, options.bucketCount))
@@ -123,10 +142,21 @@ func (r regime) createCluster(t testing.TB) (c *testCluster, transferCount int) 
 
 // measureQuorumTime runs one block, and at least one interval. It returns the time until a pool quorum, and
 // a quorum or 90% of the working checkers of each committee, have voted.
-func (c *testCluster) measureQuorumTime(transferCount int) time.Duration {
+func (c *testCluster) measureQuorumTime(transferCount int, validationMS []int) time.Duration {
 	c.createBlock()
-	c.prepareBlock(c.distributors...)
-	const orderingTime = 20 * time.Millisecond
+	if validationMS == nil {
+		validationMS = slices.Repeat([]int{-20}, c.producerCount)
+	}
+	orderingTime := -time.Duration(validationMS[0]) * time.Millisecond
+	for index, distributor := range c.distributors {
+		offset := time.Duration(validationMS[(index+int(c.header.Height))%c.producerCount]) * time.Millisecond
+		header, parent, buckets, committees := c.header, c.parent, c.buckets, c.committees
+		c.scheduler.After(orderingTime+offset, func() { distributor.Prepare(&header, &parent, buckets) })
+		c.scheduler.After(orderingTime+max(offset, 0), func() {
+			distributor.Prepare(&header, &parent, buckets)
+			distributor.Distribute(header.Hash(), committees)
+		})
+	}
 	c.scheduler.RunFor(orderingTime)
 	draw, targets, missingCounts := c.committees.Draw(0), make([][]wire.Committee, c.hostCount), make([]int, c.bucketCount+1)
 	for _, target := range c.listDraw(0) {
@@ -141,7 +171,6 @@ func (c *testCluster) measureQuorumTime(transferCount int) time.Duration {
 	}
 	missingCounts[c.bucketCount] = c.chain.GetGenesisEpoch().PoolQuorum()
 	start, isComplete := c.scheduler.Elapsed(), false
-	c.distributeBlock(c.distributors)
 	for host := range c.hostCount {
 		c.startHost(host, targets[host], transferCount, func(buckets []uint32) {
 			for checker, end := c.chain.GetGenesisEpoch().CheckerRange(host); checker < end && !c.isFaulty[c.producerCount+host]; checker++ {
@@ -210,7 +239,7 @@ func (c *testCluster) startHost(host int, targets []wire.Committee, transferCoun
 	for producer := range wire.Peer(c.producerCount) {
 		headerDelay = min(headerDelay, c.getRoundTrip(producer, m.self)/2)
 	}
-	c.scheduler.After(headerDelay, func() { m.enqueue(&m.downlink, 0, func() { m.compute(sealCost, handleSeal) }) })
+	c.scheduler.After(headerDelay, func() { m.enqueue(m.downlink, 0, func() { m.compute(sealCost, handleSeal) }) })
 }
 
 type discardingNetwork struct{}

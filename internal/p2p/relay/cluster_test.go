@@ -24,6 +24,8 @@ type clusterOptions struct {
 	siteRoundTripsMS [][]int
 	hostMbit         int
 	packetLossRate   float64
+	// hostsPerTunnel, if not 0, replaces the links: each producer has a tunnel, and so many hosts share one.
+	hostsPerTunnel int
 	// isProcessorFree leaves only the network's delays.
 	isProcessorFree bool
 	// getPayloadSize returns 0 for an empty bucket.
@@ -94,6 +96,12 @@ func newCluster(t testing.TB, options clusterOptions) *testCluster {
 		} else {
 			receiver := NewReceiver(nodeOptions)
 			c.receivers, m.handle = append(c.receivers, receiver), receiver.HandleMessage
+		}
+		if m.uplink, m.downlink = new(time.Duration), new(time.Duration); options.hostsPerTunnel > 0 {
+			if host := int(peer) - options.producerCount; host > 0 && host%options.hostsPerTunnel != 0 {
+				m.uplink = c.machines[peer-1].uplink
+			}
+			m.downlink = m.uplink
 		}
 		c.machines = append(c.machines, m)
 		m.Attach(loop, m)
@@ -191,12 +199,12 @@ func (c *testCluster) distributeBlock(distributors []*Distributor, backups ...wi
 
 // newFetch returns a function that makes host fetch the current block's bucket, check it and call done.
 func (c *testCluster) newFetch(host int, target wire.Committee, done func()) func() {
-	header, expected := c.header, &c.buckets[target.Bucket]
+	header, committees, expected := c.header, c.committees, &c.buckets[target.Bucket]
 	// Only producer 0 is known to have requested a backup.
 	isSource := func(producer wire.Peer) bool { return target.Draw == 0 || producer == 0 }
 	c.neededSize += len(expected.Payload)
 	return func() {
-		c.receivers[host].Fetch(&header, target.Bucket, isSource, func(data *protocol.BucketData) {
+		c.receivers[host].Fetch(&header, committees, target.Bucket, isSource, func(data *protocol.BucketData) {
 			isEqual := func(first, second *protocol.DescriptorProof) bool {
 				return first.Descriptor == second.Descriptor && slices.Equal(first.Path, second.Path)
 			}

@@ -45,6 +45,7 @@ type pool struct {
 	// checkerHosts holds each checker's host. A look-up is several times faster than Epoch.FindHost.
 	checkerHosts []uint32
 	isLeaf       []bool // Indexed by host.
+	allHosts     []int
 	// sourceOrders holds the orders in which producers become the sources of consecutive shards. So a bucket that has few
 	// sources loses only some shards with one of them, which its other relays then supply.
 	sourceOrders []homes.Ranking
@@ -54,7 +55,7 @@ func newPool(epoch *membership.Epoch, overlay *membership.Overlay) *pool {
 	p := &pool{Epoch: epoch, topology: newTopology(epoch.Epoch)}
 	for index, host := range epoch.Hosts {
 		p.checkerHosts = append(p.checkerHosts, slices.Repeat([]uint32{uint32(index)}, int(host.CheckerCount))...)
-		p.isLeaf = append(p.isLeaf, overlay.IsLeaf(epoch.HostPeers[index]))
+		p.isLeaf, p.allHosts = append(p.isLeaf, overlay.IsLeaf(epoch.HostPeers[index])), append(p.allHosts, index)
 	}
 	for seed := range ordersPerProducer * len(epoch.Producers) {
 		p.sourceOrders = append(p.sourceOrders, homes.NewDefaultRanking(seed, len(epoch.Producers)))
@@ -69,8 +70,11 @@ type outgoingBlock struct {
 	// preparedBlock is zero while the block is being prepared, and constant afterwards.
 	preparedBlock
 	// committees is nil until the block is sealed.
-	committees      *protocol.Committees
-	isFirstDrawSent bool
+	committees *protocol.Committees
+	// isFirstProposal is set unless this producer had already prepared a block of the height.
+	isFirstProposal, isFirstDrawSent bool
+	// pushTime is the value of Loop.Elapsed at the start of the first push.
+	pushTime time.Duration
 	// backups holds the requested backup committees, of which the first sentBackupCount have been served.
 	backups         []wire.Committee
 	sentBackupCount int
@@ -90,6 +94,7 @@ type preparedBlock struct {
 	sources  []source
 	// size is the total of the relayed payloads, and copyCount the copies of them that all producers can afford.
 	size, copyCount int
+	shardCount      int
 }
 
 // source is one bucket. It has no shards if the manifest implies its payload.
@@ -114,8 +119,8 @@ func NewDistributor(options Options, settings Settings, isResponsive func(wire.P
 	return d
 }
 
-// Prepare cuts a block's buckets into shards outside the loop and then serves pulls for them. Calling it before the seal
-// exists takes that off the critical path. buckets must not change afterwards. Repeated calls do nothing.
+// Prepare cuts a valid block's buckets into shards outside the loop and then serves pulls for them. Before the seal it
+// also sends them to the relays, for the first block of a height. buckets must not change afterwards. Repeated calls do nothing.
 func (d *Distributor) Prepare(header, parent *protocol.Header, buckets []protocol.BucketData) {
 	hash := header.Hash()
 	if d.findBlock(hash) != nil {
@@ -131,7 +136,8 @@ func (d *Distributor) Prepare(header, parent *protocol.Header, buckets []protoco
 	}
 	block := &outgoingBlock{
 		pool: d.pool, hash: hash, height: header.Height,
-		noticeCounts: make([]int, len(d.pool.Producers)), forwardedSizes: make([]int, d.pool.hostCount),
+		isFirstProposal: !slices.ContainsFunc(d.blocks, func(other *outgoingBlock) bool { return other.height == header.Height }),
+		noticeCounts:    make([]int, len(d.pool.Producers)), forwardedSizes: make([]int, d.pool.hostCount),
 	}
 	d.blocks = append(d.blocks, block)
 	d.replayNotices(block)
@@ -170,7 +176,11 @@ func (p *pool) cutBlock(buckets []protocol.BucketData, budget int) preparedBlock
 			manifest.Roots = append(manifest.Roots, sources[bucket].root)
 		}
 	}
-	return preparedBlock{manifest, sources, blockSize, copyCount}
+	shardCount := 0
+	for _, bucket := range relayed {
+		shardCount += len(bucket.shards)
+	}
+	return preparedBlock{manifest, sources, blockSize, copyCount, shardCount}
 }
 
 // Distribute sends this producer's part of a prepared, sealed block to the committees of draw 0 and to backups, and
@@ -181,7 +191,11 @@ func (d *Distributor) Distribute(headerHash protocol.Hash, committees *protocol.
 	if block == nil {
 		return
 	}
-	block.committees = committees
+	if block.committees == nil {
+		block.committees = committees
+		// The hosts may have dropped what they got before the seal.
+		block.isFirstDrawSent = block.isFirstDrawSent && d.Loop.Elapsed()-block.pushTime < maxPrepositionAge
+	}
 	if added := block.addBackups(backups); len(added) > 0 {
 		d.Network.Send(&wire.BackupNotice{HeaderHash: headerHash, Committees: added}, block.ProducerPeers...)
 	}
@@ -196,44 +210,6 @@ func (b *outgoingBlock) addBackups(committees []wire.Committee) (added []wire.Co
 		}
 	}
 	return b.backups[count:]
-}
-
-// sendUnsent starts the block's next push. They run one at a time, so that each knows the relays' loads from the earlier ones.
-func (d *Distributor) sendUnsent(block *outgoingBlock) {
-	if !block.IsProducer(d.Self) || block.sources == nil || block.committees == nil || block.isPushRunning {
-		return
-	}
-	isFirst, backups := !block.isFirstDrawSent, block.backups[block.sentBackupCount:]
-	var current *push
-	switch {
-	case isFirst:
-		block.presumedProducers, block.subscriptions = d.findPushingProducers(block), d.homes.CopySubscriptions(block.Epoch)
-		current = d.newPush(block, block.presumedProducers, 0)
-	case block.isTakeoverDue:
-		current, backups = d.newPush(block, block.notifiedProducers, block.presumedProducers), block.backups[:block.sentBackupCount]
-	case len(backups) > 0:
-		current = d.newPush(block, d.findPushingProducers(block), 0)
-	default:
-		return
-	}
-	hasFirstDraw := isFirst || block.isTakeoverDue
-	if !block.isTakeoverDue {
-		block.sentBackupCount = len(block.backups)
-	}
-	block.isFirstDrawSent, block.isTakeoverDue, block.isPushRunning = true, false, true
-	d.Loop.Go(func() func() {
-		if current.findOwnHosts(); hasFirstDraw {
-			current.planFirstDraw()
-		}
-		current.planCommittees(backups)
-		current.sendDeliveries(&d.Options)
-		return func() {
-			if block.isPushRunning = false; isFirst {
-				d.announcePush(block)
-			}
-			d.sendUnsent(block)
-		}
-	})
 }
 
 // Release forgets the blocks below height.

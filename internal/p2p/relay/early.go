@@ -44,13 +44,7 @@ type earlyMessage struct {
 }
 
 func (r *Receiver) addEarly(message arrival) {
-	hash, size := message.HeaderHash, shardOverhead
-	if manifest := message.Manifest; manifest != nil {
-		size += len(manifest.Listed) + descriptorCost*len(manifest.Descriptors)
-	}
-	for _, shard := range message.Shards.Shards {
-		size += shardOverhead + len(shard.Data) + len(shard.Recipients) + len(shard.Path)*len(hash)
-	}
+	hash, size := message.HeaderHash, estimateSize(message.Shards)
 	if !r.chargeMemory(message.sender, size) {
 		return
 	}

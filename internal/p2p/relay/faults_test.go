@@ -165,7 +165,7 @@ func TestOnlyProducersCauseForwardingAndOnlyWithinQuota(t *testing.T) {
 		receiver.HandleMessage(sender, &wire.Shards{HeaderHash: cluster.header.Hash(), Shards: slices.Repeat([]wire.Shard{shard}, 100)})
 		return recipient.receivedCount
 	}
-	quota := forwardQuotaFactor * minShareSize / (8 * (len(routed.Data) + shardOverhead))
+	quota := forwardQuotaFactor * receiver.pool.getShareSize(cluster.payloadSize) / (8 * (len(routed.Data) + shardOverhead))
 	counts := []int{countForwarded(10, routed), countForwarded(0, inflated), countForwarded(0, routed), countForwarded(0, routed), countForwarded(1, routed)}
 	if expected := []int{0, 0, quota, 0, quota}; !slices.Equal(counts, expected) {
 		t.Errorf("forwarded %v shards, expected %v", counts, expected)
@@ -175,6 +175,7 @@ func TestOnlyProducersCauseForwardingAndOnlyWithinQuota(t *testing.T) {
 func TestRelayPullsAShardOnceAndServesOnlyItsRecipientsWithinTheirAllowance(t *testing.T) {
 	cluster, receiver, shards := startSingleFetch(t, 20_000)
 	cluster.prepareBlock(cluster.distributors[1])
+	cluster.distributors[1].blocks[0].isFirstProposal = false // It only answers pulls.
 	cluster.scheduler.RunFor(10 * time.Millisecond)
 	shards[1].Recipients = protocol.Bitmap{0b110}
 	receiver.HandleMessage(0, &wire.Shards{HeaderHash: cluster.header.Hash(), Shards: shards[1:2]})

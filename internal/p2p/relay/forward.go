@@ -1,29 +1,48 @@
 package relay
 
 import (
+	"math/rand/v2"
+	"slices"
+
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 // maxServedCount is the count of a bucket's other shards that a relay sends to each of its recipients on request.
 const maxServedCount = 4
 
-// forwardShard sends shard to its recipients, and removes them from it. It reports whether sender may ask for that.
-func (r *Receiver) forwardShard(block *incomingBlock, current *fetch, sender wire.Peer, shard *wire.Shard) bool {
-	producer := block.epoch.GetProducerIndex(sender)
-	if producer < 0 {
-		return false
+// listRecipients returns the hosts to which shard is routed. Their order is pseudorandom, so that the relays do not
+// converge on a few links at a time. It is the same for all shards of a bucket, so that a host's buckets complete in
+// turn, and it verifies one while it receives the next.
+func (b *incomingBlock) listRecipients(shard *wire.Shard) (recipients []wire.Peer) {
+	if shard.Recipients == nil {
+		return nil
 	}
-	var recipients []wire.Peer
-	for host, peer := range block.epoch.HostPeers {
+	members := b.allHosts
+	if shard.IsPrepositioned {
+		members = b.listHosts(b.committees, wire.Committee{Bucket: shard.Bucket})
+	}
+	// A key has the host's index in its low half.
+	var keys []uint64
+	for _, host := range members {
 		if shard.Recipients.Has(uint32(host)) {
-			recipients = append(recipients, peer)
+			keys = append(keys, rand.NewPCG(b.header.Height<<32|uint64(shard.Bucket), uint64(host)).Uint64()<<32|uint64(host))
 		}
 	}
-	size := (len(shard.Data) + shardOverhead) * max(len(recipients), 1)
+	slices.Sort(keys)
+	for _, key := range keys {
+		recipients = append(recipients, b.HostPeers[uint32(key)])
+	}
+	return recipients
+}
+
+// forwardShard sends shard to recipients, and removes its route. It reports whether the producer sender has the quota for that.
+func (r *Receiver) forwardShard(block *incomingBlock, current *fetch, sender wire.Peer, shard *wire.Shard, recipients []wire.Peer) bool {
+	producer, size := block.GetProducerIndex(sender), (len(shard.Data)+shardOverhead)*len(recipients)
 	if size > block.forwardQuotas[producer] {
 		return false
 	}
-	block.forwardQuotas[producer], shard.Recipients = block.forwardQuotas[producer]-size, nil
+	block.forwardQuotas[producer] -= size
+	shard.Recipients, shard.IsPrepositioned = nil, false
 	sendShards(r.Network, wire.Shards{HeaderHash: block.hash}, []wire.Shard{*shard}, recipients...)
 	if shard.Count > 1 {
 		if current.allowances == nil {

@@ -47,13 +47,13 @@ func (r *Receiver) handleShards(message *arrival) {
 		return
 	}
 	// Any producer can be first with false roots, so the home's manifest replaces another's.
-	isManifestNeeded := block.descriptorList == nil && block.epoch.IsProducer(sender) || sender == block.home && sender != block.manifestSender
+	isManifestNeeded := block.descriptorList == nil && block.IsProducer(sender) || sender == block.home && sender != block.manifestSender
 	if isManifestNeeded && message.Manifest != nil && r.acceptManifest(block, message) {
 		defer r.updateBlock(block)
 	}
 	var unused []wire.Shard
 	for _, shard := range message.Shards.Shards {
-		if current := block.findFetch(shard.Bucket); current == nil || !current.isSized || !r.handleShard(block, current, message, shard) {
+		if block.descriptorList == nil || !r.handleShard(block, message, shard) {
 			unused = append(unused, shard)
 		}
 	}
@@ -62,8 +62,23 @@ func (r *Receiver) handleShards(message *arrival) {
 	}
 }
 
-// handleShard returns false if the shard may fit the roots of a manifest that is still to come.
-func (r *Receiver) handleShard(block *incomingBlock, current *fetch, message *arrival, shard wire.Shard) bool {
+// handleShard returns false if the shard may fit a Fetch call, or the roots of a manifest, that is still to come.
+func (r *Receiver) handleShard(block *incomingBlock, message *arrival, shard wire.Shard) bool {
+	if shard.Bucket >= block.BucketCount || shard.Recipients != nil && !block.IsProducer(message.sender) {
+		r.statistics.RejectedShards++
+		return true
+	}
+	current, recipients := block.findFetch(shard.Bucket), block.listRecipients(&shard)
+	switch {
+	case current != nil && (current.isExpected || current.isPulled(&shard)):
+	case !shard.IsPrepositioned || current != nil && current.isRequested:
+		return false
+	case len(recipients) == 0:
+		return true
+	default:
+		current = block.findOrAddFetch(shard.Bucket)
+		r.sizeFetches(block)
+	}
 	if !block.isShardValid(&shard) {
 		if block.manifestSender != block.home {
 			return false
@@ -71,19 +86,21 @@ func (r *Receiver) handleShard(block *incomingBlock, current *fetch, message *ar
 		r.statistics.RejectedShards++
 		return true
 	}
-	if shard.Recipients != nil && !r.forwardShard(block, current, message.sender, &shard) {
+	if shard.Recipients != nil && !r.forwardShard(block, current, message.sender, &shard, recipients) {
 		r.statistics.RejectedShards++
 	} else if current.result == nil && r.collectShard(block, current, message.sender, &shard) {
 		gain := min(len(shard.Data), current.missingSize)
-		r.recordProgress(&block.progress, current, message, gain)
-		r.recordDelivery(block, message, gain)
+		if current.missingSize -= gain; current.isExpected {
+			r.recordProgress(&block.progress, current, message, gain)
+			r.recordDelivery(block, message, gain)
+		}
 	}
 	return true
 }
 
 // acceptManifest reports whether the header commits to the message's manifest, and applies it if so.
 func (r *Receiver) acceptManifest(block *incomingBlock, message *arrival) bool {
-	list := openManifest(block.epoch.Epoch, &block.header, message.Manifest)
+	list := openManifest(block.Epoch.Epoch, &block.header, message.Manifest)
 	if list == nil {
 		return false
 	}
@@ -95,10 +112,10 @@ func (r *Receiver) acceptManifest(block *incomingBlock, message *arrival) bool {
 	}
 	blockSize, largestSize := 0, 0
 	for bucket := range block.descriptors {
-		size := getRelayedSize(block.epoch.Epoch, &block.descriptors[bucket])
+		size := getRelayedSize(block.Epoch.Epoch, &block.descriptors[bucket])
 		blockSize, largestSize = blockSize+size, max(largestSize, size)
 	}
-	block.forwardQuotas = slices.Repeat([]int{forwardQuotaFactor * max(block.getShareSize(blockSize), largestSize)}, len(block.epoch.Producers))
+	block.forwardQuotas = slices.Repeat([]int{forwardQuotaFactor * max(block.getShareSize(blockSize), largestSize)}, len(block.Producers))
 	block.progress.size = block.getMeanSize(blockSize)
 	block.manifestSender, block.progress.latency = message.sender, block.manifestPulls.getLatency(message)
 	for _, current := range block.fetches {

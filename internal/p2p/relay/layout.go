@@ -14,11 +14,17 @@ const (
 	minBudgetTime = 100 * time.Millisecond
 	maxBudgetTime = 300 * time.Millisecond
 	// targetShardSize bounds a shard, as far as the committee has relays. A relay forwards only complete shards.
-	targetShardSize = 64 << 10
-	// maxWholeGroupSize bounds a group with one relay. If that fails, every host pulls the bucket from a producer.
-	maxWholeGroupSize = 8
+	// With its headers, a shard is one write, and one packet before the kernel's segmentation at 64 KB.
+	targetShardSize = 56 << 10
+	// If all relays of a group fail, every host pulls the bucket from a producer. So a group above maxWholeGroupSize
+	// has a relay for each hostsPerRelay hosts, from two up to sufficientRelayCount.
+	maxWholeGroupSize, hostsPerRelay, sufficientRelayCount = 8, 12, 6
 	// minShareSize is the upload below which spreading it over more relays costs more in messages than it saves.
 	minShareSize = 256 << 10
+	// A relay's share is smallShareFactor times a host's mean download, up to maxSmallShareSize, because packets cost more
+	// than bytes in a small block. It is at least largeShareFactor times, so that hardly any relay needs two shares.
+	smallShareFactor, maxSmallShareSize = 3, 1280 << 10
+	largeShareFactor                    = 1.3
 	// maxBudgetFactor bounds the multiple of its budget that a producer sends if it is the home of many hosts.
 	maxBudgetFactor = 3
 )
@@ -43,7 +49,8 @@ func (t topology) getMeanSize(blockSize int) int { return blockSize * t.committe
 
 // getShareSize returns the bytes that one relay of one shard should upload at most.
 func (t topology) getShareSize(blockSize int) int {
-	return max(t.getMeanSize(blockSize), minShareSize)
+	meanSize := t.getMeanSize(blockSize)
+	return max(minShareSize, min(smallShareFactor*meanSize, maxSmallShareSize), int(largeShareFactor*float64(meanSize)))
 }
 
 // layout is how one bucket travels. Producers send copyCount copies of each of its shardCount shards.
@@ -59,15 +66,15 @@ func (t topology) chooseLayout(size, blockSize, budget int) layout {
 	copyCount := max(min(countCopies(blockSize, budget), t.committeeSize/shardCount), 1)
 	uploadSize := size * (t.committeeSize - copyCount) / copyCount
 	shardCount = max(shardCount, divideRoundingUp(uploadSize, t.getShareSize(blockSize)))
-	if t.committeeSize/copyCount > maxWholeGroupSize {
-		shardCount = max(shardCount, 2)
+	if groupSize := t.committeeSize / copyCount; groupSize > maxWholeGroupSize {
+		shardCount = max(shardCount, 2, min(divideRoundingUp(groupSize, hostsPerRelay), sufficientRelayCount))
 	}
 	return layout{copyCount, min(shardCount, t.committeeSize/copyCount, math.MaxUint8)}
 }
 
-// splitGroups cuts hosts into at most maxCount consecutive groups, of which a committee of the mean size has copyCount.
-func (t topology) splitGroups(hosts []int, copyCount, maxCount int) [][]int {
-	groups := make([][]int, min(max((len(hosts)*copyCount+t.committeeSize/2)/t.committeeSize, 1), len(hosts), maxCount))
+// splitGroups cuts hosts into at most maxCount consecutive groups, of which meanSize hosts would have copyCount.
+func splitGroups(hosts []int, meanSize, copyCount, maxCount int) [][]int {
+	groups := make([][]int, min(max((len(hosts)*copyCount+meanSize/2)/meanSize, 1), len(hosts), maxCount))
 	for index := range groups {
 		groups[index] = hosts[len(hosts)*index/len(groups) : len(hosts)*(index+1)/len(groups)]
 	}

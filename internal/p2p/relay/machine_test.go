@@ -13,12 +13,16 @@ const (
 	byteCost        = 3 * time.Nanosecond
 	sealCost        = 2 * time.Millisecond
 	certificateCost = 3 * time.Millisecond
-	transferCost    = 22 * time.Microsecond
+	transferCost    = 8 * time.Microsecond
 	// timeSlice is how long verification keeps the core from a packet.
 	timeSlice         = 2 * time.Millisecond
 	packetSize        = 60_000
 	producerCoreCount = 4
 	producerMbit      = 3000
+	// A tunnel passes the packets of both directions in turn. Its costs fit the CPU time outside the nodes in three runs
+	// at full size, and socketPacketCost is the part of packetCost that then remains on the node's core.
+	tunnelPacketCost, socketPacketCost = 107 * time.Microsecond, 50 * time.Microsecond
+	tunnelMbit                         = 4300
 	// retransmissionTimeout delays a lost packet, in addition to a round trip.
 	retransmissionTimeout = 200 * time.Millisecond
 )
@@ -34,7 +38,8 @@ type machine struct {
 	// extraDelay is added to what the machine sends.
 	extraDelay time.Duration
 	// These are the times at which each queue becomes idle.
-	processor, uplink, downlink time.Duration
+	processor        time.Duration
+	uplink, downlink *time.Duration
 
 	// sentShardSize counts only the data and paths of shards.
 	sentShardSize, sentSize, receivedSize, receivedCount int
@@ -64,12 +69,17 @@ func (m *machine) processPacket(size int, done func()) {
 	cost := packetCost + time.Duration(size)*byteCost
 	if m.cluster.isProcessorFree {
 		cost = 0
+	} else if m.cluster.hostsPerTunnel > 0 {
+		cost -= packetCost - socketPacketCost
 	}
 	m.networkCPUTime += cost
 	m.enqueue(&m.processor, cost/time.Duration(m.coreCount), done)
 }
 
 func (m *machine) getLinkTime(size int) time.Duration {
+	if m.cluster.hostsPerTunnel > 0 {
+		return tunnelPacketCost + time.Duration(8*size)*time.Microsecond/tunnelMbit
+	}
 	return time.Duration(8*size) * time.Microsecond / time.Duration(m.mbit)
 }
 
@@ -112,9 +122,9 @@ func (m *machine) sendPacket(target *machine, size int, done func()) {
 		delay += retransmissionTimeout + roundTrip
 	}
 	receive := func() {
-		target.enqueue(&target.downlink, target.getLinkTime(size), func() { target.processPacket(size, done) })
+		target.enqueue(target.downlink, target.getLinkTime(size), func() { target.processPacket(size, done) })
 	}
 	m.processPacket(size, func() {
-		m.enqueue(&m.uplink, m.getLinkTime(size), func() { c.scheduler.After(delay, receive) })
+		m.enqueue(m.uplink, m.getLinkTime(size), func() { c.scheduler.After(delay, receive) })
 	})
 }

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// Once a quorum of producers has pushed a block, the others get as long again as this producer waited for that, plus
-	// takeoverDelay, plus the time of the block's bytes at takeoverRate, in bytes per second.
-	takeoverDelay = 40 * time.Millisecond
-	takeoverRate  = 256 << 20
+	// Once a quorum of producers has announced its push, the others get takeoverDelay plus the hosts' median round trip,
+	// up to maxTakeoverRoundTrip, and at least until the seal.
+	takeoverDelay        = 20 * time.Millisecond
+	maxTakeoverRoundTrip = 300 * time.Millisecond
 	// A producer that has missed maxLateCount consecutive deadlines is replaced at once. One miss may be a retransmission.
 	maxLateCount = 2
 	// maxEarlyNoticeCount is the count of one producer's notices that wait for their block.
@@ -26,9 +26,9 @@ const (
 type takeover struct {
 	// presumedProducers were expected to send their part when this producer sent its own, and notifiedProducers have.
 	presumedProducers, notifiedProducers homes.ProducerSet
-	// pushTime is the value of Loop.Elapsed at the end of this producer's first push.
-	pushTime                                       time.Duration
-	isDeadlineSet, isDeadlinePassed, isTakeoverDue bool
+	// replacingProducers have divided the block without this producer.
+	replacingProducers                                 homes.ProducerSet
+	isDeadlineSet, isDeadlinePassed, isTakeoverDecided bool
 }
 
 type earlyNotice struct {
@@ -46,10 +46,11 @@ func (d *Distributor) handleNotice(sender wire.Peer, headerHash protocol.Hash, m
 	if block == nil || !block.IsProducer(sender) {
 		return
 	}
-	if notice, isBackup := message.(*wire.BackupNotice); isBackup {
+	switch notice := message.(type) {
+	case *wire.BackupNotice:
 		d.handleBackupNotice(block, block.GetProducerIndex(sender), notice.Committees)
-	} else {
-		d.recordPush(block, sender)
+	case *wire.PushNotice:
+		d.recordPush(block, sender, homes.ProducerSet(notice.Producers))
 	}
 }
 
@@ -74,49 +75,81 @@ func (d *Distributor) handleBackupNotice(block *outgoingBlock, producer int, com
 	}
 }
 
-// announcePush runs after this producer's first push of block.
-func (d *Distributor) announcePush(block *outgoingBlock) {
-	block.pushTime = d.Loop.Elapsed()
-	d.Network.Send(&wire.PushNotice{HeaderHash: block.hash}, block.ProducerPeers...)
-	d.recordPush(block, d.Self)
+// startFirstPush returns the producers among which this one divides block, and announces them. It is not one of them
+// if a quorum has replaced it, because its part would then only duplicate theirs.
+func (d *Distributor) startFirstPush(block *outgoingBlock) homes.ProducerSet {
+	block.presumedProducers = block.notifiedProducers
+	if bits.OnesCount64(uint64(block.replacingProducers)) < block.ProducerQuorum() {
+		for index, peer := range block.ProducerPeers {
+			if d.lateCounts[peer] < maxLateCount || peer == d.Self {
+				block.presumedProducers |= 1 << index
+			}
+		}
+	}
+	block.presumedProducers &= d.findWorkingProducers(block.Epoch)
+	d.announcePush(block, block.presumedProducers)
+	return block.presumedProducers
 }
 
-// recordPush notes that producer has sent its part. The deadline needs a quorum, so a producer that is early takes over nothing.
-func (d *Distributor) recordPush(block *outgoingBlock, producer wire.Peer) {
-	if block.isDeadlinePassed {
+func (d *Distributor) announcePush(block *outgoingBlock, producers homes.ProducerSet) {
+	d.Network.Send(&wire.PushNotice{HeaderHash: block.hash, Producers: uint64(producers)}, block.ProducerPeers...)
+	d.recordPush(block, d.Self, producers)
+}
+
+// recordPush notes that sender has divided block among producers. The deadline needs a quorum, so a producer that is
+// early takes over nothing.
+func (d *Distributor) recordPush(block *outgoingBlock, sender wire.Peer, producers homes.ProducerSet) {
+	if block.isTakeoverDecided || !block.IsProducer(d.Self) {
 		return
 	}
-	block.notifiedProducers |= 1 << block.GetProducerIndex(producer)
-	d.lateCounts[producer] = 0
-	hasPushed := block.IsProducer(d.Self) && block.notifiedProducers.Has(uint8(block.GetProducerIndex(d.Self)))
-	if block.isDeadlineSet || !hasPushed || bits.OnesCount64(uint64(block.notifiedProducers)) < block.ProducerQuorum() {
+	index, self := uint8(block.GetProducerIndex(sender)), uint8(block.GetProducerIndex(d.Self))
+	if d.lateCounts[sender] = 0; !producers.Has(index) {
+		return
+	}
+	if block.notifiedProducers |= 1 << index; !producers.Has(self) {
+		block.replacingProducers |= 1 << index
+	}
+	if block.isDeadlineSet || !block.notifiedProducers.Has(self) || bits.OnesCount64(uint64(block.notifiedProducers)) < block.ProducerQuorum() {
 		return
 	}
 	block.isDeadlineSet = true
-	d.Loop.After(d.Loop.Elapsed()-block.pushTime+takeoverDelay+time.Duration(block.size)*time.Second/takeoverRate, func() {
-		if d.findBlock(block.hash) != block {
-			return
+	d.Loop.After(takeoverDelay+min(getMedianRoundTrip(block.subscriptions), maxTakeoverRoundTrip), func() {
+		if block.isDeadlinePassed = true; d.findBlock(block.hash) == block {
+			d.sendUnsent(block)
 		}
-		for index, peer := range block.ProducerPeers {
-			if !block.notifiedProducers.Has(uint8(index)) {
-				d.lateCounts[peer]++
-			}
-		}
-		block.isDeadlinePassed, block.isTakeoverDue = true, block.notifiedProducers != block.presumedProducers
-		d.sendUnsent(block)
 	})
 }
 
-// findPushingProducers returns the producers that are expected to send their part of block.
+func getMedianRoundTrip(subscriptions []homes.Subscription) time.Duration {
+	roundTrips := make([]time.Duration, len(subscriptions))
+	for host, subscription := range subscriptions {
+		roundTrips[host] = subscription.RoundTrip
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[len(roundTrips)/2]
+}
+
+// startTakeoverIfDue reports whether this producer must now send more of a sealed block, and announces that if so.
+func (d *Distributor) startTakeoverIfDue(block *outgoingBlock) bool {
+	if !block.isDeadlinePassed || block.isTakeoverDecided {
+		return false
+	}
+	for index, peer := range block.ProducerPeers {
+		if !block.notifiedProducers.Has(uint8(index)) {
+			d.lateCounts[peer]++
+		}
+	}
+	if block.isTakeoverDecided = true; block.notifiedProducers == block.presumedProducers {
+		return false
+	}
+	d.announcePush(block, block.notifiedProducers)
+	return true
+}
+
+// findPushingProducers returns the producers that are expected to send their part of block, after the first push.
 func (d *Distributor) findPushingProducers(block *outgoingBlock) homes.ProducerSet {
 	pushing := block.notifiedProducers
-	if !block.isFirstDrawSent {
-		for index, peer := range block.ProducerPeers {
-			if d.lateCounts[peer] < maxLateCount {
-				pushing |= 1 << index
-			}
-		}
-	} else if !block.isDeadlinePassed {
+	if !block.isTakeoverDecided {
 		pushing |= block.presumedProducers
 	}
 	return pushing & d.findWorkingProducers(block.Epoch)

@@ -77,7 +77,7 @@ func (r *Receiver) checkTimeouts(block *incomingBlock) {
 func (r *Receiver) pullManifest(block *incomingBlock, now, timeout time.Duration) (nextDeadline time.Duration) {
 	if block.manifestPulls.startPullIfDue(now, timeout) {
 		pulls := pullList{}
-		for _, producer := range wire.SamplePeers(r.newProducerFilter(&block.manifestPulls), r.Random, block.epoch.ProducerPeers, block.epoch.GetFaultLimit()+1) {
+		for _, producer := range wire.SamplePeers(r.newProducerFilter(&block.manifestPulls), r.Random, block.ProducerPeers, block.GetFaultLimit()+1) {
 			pulls[producer] = nil
 		}
 		r.sendPulls(block, pulls)
@@ -89,7 +89,7 @@ func (r *Receiver) pullBuckets(block *incomingBlock, now, timeout time.Duration)
 	pulls := pullList{}
 	nextDeadline = math.MaxInt64
 	for _, current := range block.fetches {
-		if current.result != nil {
+		if current.result != nil || !current.isRequested {
 			continue
 		}
 		isIdle := r.computeIdleDeadline(&block.progress, &current.pullState, now, timeout) <= now
@@ -127,7 +127,7 @@ func (r *Receiver) newProducerFilter(state *pullState) func(wire.Peer) bool {
 
 // selectProducer returns the eligible source that is offset positions after the manifest's sender, which has the block.
 func (r *Receiver) selectProducer(block *incomingBlock, current *fetch, offset int) wire.Peer {
-	producers, first, isEligible := block.epoch.ProducerPeers, max(block.epoch.GetProducerIndex(block.manifestSender), 0), r.newProducerFilter(&current.pullState)
+	producers, first, isEligible := block.ProducerPeers, max(block.GetProducerIndex(block.manifestSender), 0), r.newProducerFilter(&current.pullState)
 	producers = slices.DeleteFunc(slices.Concat(producers[first:], producers[:first]), func(peer wire.Peer) bool {
 		return !isEligible(peer) || !current.isSource(peer)
 	})
@@ -166,7 +166,7 @@ func (l pullList) addShard(peer wire.Peer, current *fetch, index int) {
 }
 
 func (r *Receiver) sendPulls(block *incomingBlock, pulls pullList) {
-	for _, peer := range slices.SortedFunc(maps.Keys(pulls), func(left, right wire.Peer) int { return block.epoch.GetPosition(left) - block.epoch.GetPosition(right) }) {
+	for _, peer := range slices.SortedFunc(maps.Keys(pulls), func(left, right wire.Peer) int { return block.GetPosition(left) - block.GetPosition(right) }) {
 		if r.Directory.IsProducer(peer) {
 			r.statistics.ProducerPulls++
 		} else {

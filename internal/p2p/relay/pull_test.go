@@ -32,7 +32,7 @@ func TestLeafPullsFromOtherProducersOnlyOnceItsOwnHaveFailed(t *testing.T) {
 			Overlay: membership.NewChainDirectory(chain).NewOverlay(func(peer wire.Peer) bool { return positions.IsProducer(chain, peer) }, nil),
 		})
 		cluster.createBlock()
-		leaf.Fetch(&cluster.header, 0, func(wire.Peer) bool { return true }, func(*protocol.BucketData) {})
+		leaf.Fetch(&cluster.header, cluster.committees, 0, func(wire.Peer) bool { return true }, func(*protocol.BucketData) {})
 		cluster.scheduler.RunFor(10 * time.Second)
 		firstRouted := slices.IndexFunc(links.recipients, func(peer wire.Peer) bool { return !links.IsConnected(peer) })
 		if firstRouted < expectedDirectCount {

@@ -20,7 +20,8 @@ const remoteRelayPenalty = 2
 // Producers do not coordinate. A shard has as many sources among them as they can afford copies, and a host gets it
 // from the source that it ranks highest. Each source chooses the relays among its own recipients.
 type push struct {
-	block      *outgoingBlock
+	block *outgoingBlock
+	// committees is nil before the seal. Every host then counts as a member, and the relays select the true ones.
 	committees *protocol.Committees
 	*pool
 	// self is this producer's index.
@@ -36,6 +37,13 @@ type push struct {
 	penalties  []int
 	deliveries []delivery
 	multicasts []multicast
+	unsent     []queuedMessage
+	sentSize   int
+}
+
+type queuedMessage struct {
+	*wire.Shards
+	recipient wire.Peer
 }
 
 // delivery is what this producer sends to one host.
@@ -96,15 +104,26 @@ func (p *push) planFirstDraw() {
 func (p *push) planCommittees(targets []wire.Committee) {
 	sourceCount := min(p.block.copyCount, len(p.Producers))
 	maxGroupCount := maxBudgetFactor * p.block.copyCount / sourceCount
+	firstOrder := 0
+	if p.block.shardCount < len(p.Producers) {
+		// Not every producer is a source, so they take turns.
+		firstOrder = int(p.block.height % uint64(len(p.sourceOrders)))
+	}
+	meanSize, rotation := p.committeeSize, 0
+	if p.committees == nil {
+		// The groups are the same in every block, so the rotation lets their hosts take turns.
+		meanSize, rotation = p.hostCount, int(p.block.height%uint64(p.hostCount))
+	}
 	for _, target := range p.listRecipients(targets) {
 		bucket, members := &p.block.sources[target.bucket], target.hosts
 		for index := range bucket.shards {
 			shard := &bucket.shards[index]
-			order := p.sourceOrders[(int(target.bucket)*len(bucket.shards)+index)%len(p.sourceOrders)]
+			order := p.sourceOrders[(firstOrder+int(target.bucket)*len(bucket.shards)+index)%len(p.sourceOrders)]
 			meshHosts, leaves := p.filterRecipients(members, order, sourceCount)
-			p.planLeaves(shard, p.splitGroups(leaves, bucket.copyCount, maxGroupCount))
-			for _, group := range p.splitGroups(meshHosts, bucket.copyCount, maxGroupCount) {
-				p.addRoute(shard, p.chooseRelay(p.listCandidates(group, members), hashShardIndex(target.bucket, index), len(shard.Data)*(len(group)-1)), group)
+			p.planLeaves(shard, splitGroups(leaves, meanSize, bucket.copyCount, maxGroupCount))
+			for _, group := range splitGroups(meshHosts, meanSize, bucket.copyCount, maxGroupCount) {
+				uploadSize := len(shard.Data) * (len(group) - 1) * p.committeeSize / meanSize
+				p.addRoute(shard, p.chooseRelay(p.listCandidates(group, members), hashShardIndex(target.bucket, index)+rotation, uploadSize), group)
 			}
 		}
 	}
@@ -119,8 +138,12 @@ type recipientList struct {
 // listRecipients omits the buckets without shards. It puts the largest uploads first, which balances the relays best.
 func (p *push) listRecipients(targets []wire.Committee) (lists []recipientList) {
 	for _, target := range targets {
-		if len(p.block.sources[target.Bucket].shards) > 0 {
-			lists = append(lists, recipientList{target.Bucket, p.listNewHosts(target)})
+		switch {
+		case len(p.block.sources[target.Bucket].shards) == 0:
+		case p.committees == nil:
+			lists = append(lists, recipientList{target.Bucket, p.allHosts})
+		default:
+			lists = append(lists, recipientList{target.Bucket, p.listHosts(p.committees, target)})
 		}
 	}
 	getUploadSize := func(list recipientList) int { return len(p.block.sources[list.bucket].data.Payload) * len(list.hosts) }
@@ -133,38 +156,22 @@ func hashShardIndex(bucket uint32, shardIndex int) int {
 	return int(rand.NewPCG(uint64(bucket), uint64(shardIndex)).Uint64() >> 33)
 }
 
-// listNewHosts returns the distinct hosts of a committee, in ascending order. Those of a backup
-// committee that have the bucket from draw 0 are left out.
-func (p *push) listNewHosts(committee wire.Committee) []int {
-	checkers, isListed := p.committees.Draw(committee.Draw).Committee(committee.Bucket), protocol.NewBitmap(p.hostCount)
-	if committee.Draw > 0 {
-		for _, checker := range p.committees.Draw(0).Committee(committee.Bucket) {
-			isListed.Set(p.checkerHosts[checker])
-		}
-	}
-	hosts := make([]int, 0, min(len(checkers), p.hostCount))
-	for _, checker := range checkers {
-		if host := p.checkerHosts[checker]; !isListed.Has(host) {
-			isListed.Set(host)
-			hosts = append(hosts, int(host))
-		}
-	}
-	slices.Sort(hosts)
-	return hosts
-}
-
-// filterRecipients returns the hosts that rank this producer highest of a shard's sources, which are the first
-// sourceCount working producers of order. It adds those that would without any failure, so that a false suspicion leaves no gap.
+// filterRecipients returns the hosts for which this producer is a shard's source. A host's usual source is the one that
+// it ranks highest of the first sourceCount producers of order. That one sends whatever the others think of it, so a
+// false suspicion leaves no gap. If it does not work, the same rule among the working producers selects another.
 func (p *push) filterRecipients(hosts []int, order homes.Ranking, sourceCount int) (meshHosts, leaves []int) {
 	usualSources, workingSources := order.TakeFirst(sourceCount, math.MaxUint64), order.TakeFirst(sourceCount, p.workingProducers)
 	earlierSources := order.TakeFirst(sourceCount, p.earlierProducers)
 	if !workingSources.Has(uint8(p.self)) {
 		return nil, nil
 	}
+	isSource := func(ranking homes.Ranking, sources homes.ProducerSet) bool {
+		source := ranking.FindFirst(usualSources)
+		return source == p.self && sources != 0 || !sources.Has(uint8(source)) && ranking.FindFirst(sources) == p.self
+	}
 	for _, host := range hosts {
 		switch ranking := p.subscriptions[host].Ranking; {
-		case ranking.FindFirst(workingSources) != p.self && ranking.FindFirst(usualSources) != p.self:
-		case earlierSources != 0 && (ranking.FindFirst(earlierSources) == p.self || ranking.FindFirst(usualSources) == p.self):
+		case !isSource(ranking, workingSources) || isSource(ranking, earlierSources):
 		case p.isLeaf[host]:
 			leaves = append(leaves, host)
 		default:
@@ -209,7 +216,7 @@ func (p *push) addRoute(shard *wire.Shard, relay int, group []int) {
 		return
 	}
 	routed := *shard
-	routed.Recipients = protocol.NewBitmap(p.hostCount)
+	routed.Recipients, routed.IsPrepositioned = protocol.NewBitmap(p.hostCount), p.committees == nil
 	for _, host := range group {
 		if host != relay {
 			routed.Recipients.Set(uint32(host))
@@ -218,9 +225,8 @@ func (p *push) addRoute(shard *wire.Shard, relay int, group []int) {
 	target.routed = append(target.routed, routed)
 }
 
-// sendDeliveries serves the leaves and relays first, because their shards have more hops to go.
-func (p *push) sendDeliveries(options *Options) {
-	p.sendToLeaves(options)
+// queueDeliveries serves the relays first, because their shards have more hops to go.
+func (p *push) queueDeliveries() {
 	for _, isRelay := range []bool{true, false} {
 		for host, target := range p.deliveries {
 			if (len(target.routed) > 0) != isRelay {
@@ -230,7 +236,17 @@ func (p *push) sendDeliveries(options *Options) {
 			if target.hasManifest {
 				template.Manifest = p.block.manifest
 			}
-			sendShards(options.Network, template, append(target.routed, target.own...), p.HostPeers[host])
+			for _, message := range batchShards(template, append(target.routed, target.own...)) {
+				p.unsent = append(p.unsent, queuedMessage{message, p.HostPeers[host]})
+			}
 		}
+	}
+}
+
+// sendQueued sends messages until the push has sent maxSize bytes in total.
+func (p *push) sendQueued(network wire.Network, maxSize int) {
+	for ; len(p.unsent) > 0 && p.sentSize <= maxSize; p.unsent = p.unsent[1:] {
+		network.Send(p.unsent[0].Shards, p.unsent[0].recipient)
+		p.sentSize += estimateSize(p.unsent[0].Shards)
 	}
 }

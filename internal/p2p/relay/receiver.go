@@ -3,7 +3,6 @@ package relay
 import (
 	"slices"
 
-	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/homes"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -12,9 +11,8 @@ import (
 // Receiver is a host's side of the relay. Its times are values of Loop.Elapsed.
 type Receiver struct {
 	Options
-	// topology is that of epoch, to which the last opened block belongs.
-	topology topology
-	epoch    *membership.Epoch
+	// pool is that of the last opened block, or nil.
+	pool *pool
 	// Homes ranks the producers. The Receiver passes it the messages and reports the misses of buckets.
 	Homes      *homes.Selector
 	statistics Statistics
@@ -28,8 +26,8 @@ type Receiver struct {
 type incomingBlock struct {
 	hash   protocol.Hash
 	header protocol.Header
-	epoch  *membership.Epoch
-	topology
+	*pool
+	committees *protocol.Committees
 	// fetches is in the order of the Fetch calls. A released block stays listed so that its late shards are dropped.
 	fetches    []*fetch
 	isReleased bool
@@ -51,10 +49,13 @@ type fetch struct {
 	bucket    uint32
 	isSource  func(producer wire.Peer) bool
 	callbacks []func(*protocol.BucketData)
-	// isSized is set once the manifest has been applied. missingSize is then the bytes that progress still expects.
-	isSized     bool
-	missingSize int
-	result      *protocol.BucketData
+	// isRequested is set by Fetch. Without it, this host only relays shards of the bucket.
+	isRequested bool
+	// isSized is set once the manifest has been applied, and missingSize is then the bytes that have not arrived.
+	// isExpected is set once the block's progress counts them.
+	isSized, isExpected bool
+	missingSize         int
+	result              *protocol.BucketData
 	// allowances holds the count of shards that each host to which this one forwarded a shard may still pull.
 	allowances map[wire.Peer]int
 	assembly
@@ -80,12 +81,11 @@ func NewReceiver(options Options) *Receiver {
 //
 // Unless the block is released first, callback runs once, in a later loop event, with data that passes
 // Epoch.CheckBucketCommitment and must not be modified. Fetch retries without a time limit.
-func (r *Receiver) Fetch(header *protocol.Header, bucket uint32, isSource func(producer wire.Peer) bool, callback func(*protocol.BucketData)) {
-	block := r.openBlock(header)
-	current := block.findFetch(bucket)
-	if current == nil {
-		current = &fetch{bucket: bucket, pullState: pullState{startTime: r.Loop.Elapsed()}, isSource: isSource}
-		block.fetches = append(block.fetches, current)
+func (r *Receiver) Fetch(header *protocol.Header, committees *protocol.Committees, bucket uint32, isSource func(producer wire.Peer) bool, callback func(*protocol.BucketData)) {
+	block := r.openBlock(header, committees)
+	current := block.findOrAddFetch(bucket)
+	if !current.isRequested {
+		current.isRequested, current.isSource, current.pullState = true, isSource, pullState{startTime: r.Loop.Elapsed()}
 	}
 	current.callbacks = append(current.callbacks, callback)
 	if !block.isUpdatePosted {
@@ -98,7 +98,7 @@ func (r *Receiver) Fetch(header *protocol.Header, bucket uint32, isSource func(p
 	}
 }
 
-func (r *Receiver) openBlock(header *protocol.Header) *incomingBlock {
+func (r *Receiver) openBlock(header *protocol.Header, committees *protocol.Committees) *incomingBlock {
 	if index := slices.IndexFunc(r.blocks, func(block *incomingBlock) bool { return !block.isReleased && block.header == *header }); index >= 0 {
 		return r.blocks[index]
 	}
@@ -107,10 +107,10 @@ func (r *Receiver) openBlock(header *protocol.Header) *incomingBlock {
 		r.releaseBlock(r.blocks[index])
 		r.blocks = slices.Delete(r.blocks, index, index+1)
 	}
-	if epoch := r.Directory.GetEpoch(header.Number); epoch != r.epoch {
-		r.epoch, r.topology = epoch, newTopology(epoch.Epoch)
+	if epoch := r.Directory.GetEpoch(header.Number); r.pool == nil || r.pool.Epoch != epoch {
+		r.pool = newPool(epoch, r.Overlay)
 	}
-	block := &incomingBlock{hash: header.Hash(), header: *header, epoch: r.epoch, topology: r.topology, cancelTimer: func() {}}
+	block := &incomingBlock{hash: header.Hash(), header: *header, pool: r.pool, committees: committees, cancelTimer: func() {}}
 	block.manifestPulls.startTime, block.progress.size = r.Loop.Elapsed(), block.getMeanSize(int(header.TransactionCount)*assumedTransactionSize)
 	r.blocks = append(r.blocks, block)
 	r.expectManifest(block)
@@ -134,15 +134,16 @@ func (r *Receiver) updateBlock(block *incomingBlock) {
 // sizeFetches completes the new fetches that need no shard, and adds the others to the block's progress.
 func (r *Receiver) sizeFetches(block *incomingBlock) {
 	for _, current := range block.fetches {
-		if current.isSized {
-			continue
+		if descriptor := &block.descriptors[current.bucket]; !current.isSized {
+			current.isSized, current.missingSize = true, getRelayedSize(block.Epoch.Epoch, descriptor)
+			current.root = block.roots[current.bucket]
+			if payload, isImplied := findImpliedPayload(block.Epoch.Epoch, descriptor); isImplied {
+				current.result = block.newBucketData(current.bucket, payload)
+			}
 		}
-		descriptor := &block.descriptors[current.bucket]
-		current.isSized, current.missingSize = true, getRelayedSize(block.epoch.Epoch, descriptor)
-		current.root = block.roots[current.bucket]
-		block.progress.addExpected(current.missingSize)
-		if payload, isImplied := findImpliedPayload(block.epoch.Epoch, descriptor); isImplied {
-			current.result = block.newBucketData(current.bucket, payload)
+		if current.isRequested && !current.isExpected {
+			current.isExpected = true
+			block.progress.addExpected(current.missingSize)
 		}
 	}
 }
@@ -175,7 +176,7 @@ func (r *Receiver) releaseBlock(block *incomingBlock) {
 		p.latency = r.Loop.Elapsed() - block.manifestPulls.startTime
 		r.history.addSample(p)
 	}
-	block.isReleased, block.fetches, block.descriptorList = true, nil, nil
+	block.isReleased, block.fetches, block.descriptorList, block.committees = true, nil, nil, nil
 }
 
 // GetStatistics returns the current counters.
@@ -195,4 +196,13 @@ func (b *incomingBlock) findFetch(bucket uint32) *fetch {
 		return b.fetches[index]
 	}
 	return nil
+}
+
+func (b *incomingBlock) findOrAddFetch(bucket uint32) *fetch {
+	current := b.findFetch(bucket)
+	if current == nil {
+		current = &fetch{bucket: bucket, isSource: func(wire.Peer) bool { return true }}
+		b.fetches = append(b.fetches, current)
+	}
+	return current
 }

@@ -79,7 +79,7 @@ func TestLayoutFollowsTheBlockSize(t *testing.T) {
 		{small, 30_000, 150_000, shortBudget, layout{18, 1}},
 		{full, 30_000, 500_000, shortBudget, layout{30, 1}},
 		{full, 45_000, 4_500_000, longBudget, layout{10, 2}},
-		{full, 600_000, 60_000_000, longBudget, layout{1, 10}},
+		{full, 600_000, 60_000_000, longBudget, layout{1, 11}},
 		{full, 4_000_000, 4_000_000, longBudget, layout{2, 90}},
 		{topology{1, 1}, 4_000_000, 4_000_000, longBudget, layout{1, 1}},
 		{full, 0, 0, shortBudget, layout{180, 1}},

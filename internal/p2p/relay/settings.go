@@ -3,6 +3,7 @@
 // Every host gets the block's descriptors from its home producer (package homes), and constructs the empty buckets from
 // them (manifest.go). Each other bucket is cut into shards, and its committee into as many groups as the producers can
 // afford copies (layout.go). For each shard, the group's producer sends one of its hosts a copy to forward (push.go).
+// It does so before the seal if it can, for fixed ranges of hosts, of which the relay then serves the members (schedule.go).
 // The other producers send the part of one that is late (notices.go).
 // Small blocks thus travel whole and directly, medium ones whole through relays, and large ones in shards. Nothing is
 // redundant. A host pulls an overdue shard (timeout.go, pull.go) through the relay of another one (forward.go), or from

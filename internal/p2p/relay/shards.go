@@ -5,6 +5,8 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+const maxBatchSize = 64 << 10
+
 // getShardRange returns the part of a payload of size bytes that is shard index of count.
 func getShardRange(size, index, count int) (start, end int) {
 	return size * index / count, size * (index + 1) / count
@@ -42,18 +44,37 @@ func computeRoot(shard *wire.Shard) (root protocol.Hash, isWellFormed bool) {
 	return protocol.HashPayload(append(root[:], shard.Count)), isWellFormed
 }
 
-// sendShards sends template with shards, in batches of at most targetShardSize bytes or one shard, so that the receiver
+// batchShards returns copies of template with shards, in batches of at most maxBatchSize bytes or one shard, so that the receiver
 // can start on the first. Only that one has the manifest.
-func sendShards(network wire.Network, template wire.Shards, shards []wire.Shard, peers ...wire.Peer) {
+func batchShards(template wire.Shards, shards []wire.Shard) (messages []*wire.Shards) {
 	for len(shards) > 0 || template.Manifest != nil {
 		count := 0
 		for size := 0; count < min(len(shards), wire.MaxShardCount); count++ {
-			if size += len(shards[count].Data); size > targetShardSize && count > 0 {
+			if size += len(shards[count].Data); size > maxBatchSize && count > 0 {
 				break
 			}
 		}
 		message := template
 		message.Shards, shards, template.Manifest = shards[:count], shards[count:], nil
-		network.Send(&message, peers...)
+		messages = append(messages, &message)
 	}
+	return messages
+}
+
+func sendShards(network wire.Network, template wire.Shards, shards []wire.Shard, peers ...wire.Peer) {
+	for _, message := range batchShards(template, shards) {
+		network.Send(message, peers...)
+	}
+}
+
+// estimateSize returns an upper bound of the bytes that message occupies, in memory or on a link.
+func estimateSize(message *wire.Shards) int {
+	size := shardOverhead
+	if manifest := message.Manifest; manifest != nil {
+		size += len(manifest.Listed) + descriptorCost*len(manifest.Descriptors)
+	}
+	for _, shard := range message.Shards {
+		size += shardOverhead + len(shard.Data) + len(shard.Recipients) + len(shard.Path)*len(message.HeaderHash)
+	}
+	return size
 }

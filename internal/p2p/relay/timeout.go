@@ -11,6 +11,9 @@ import (
 // failed or slow relays does not change it.
 const (
 	timeoutFactor = 2.5
+	// The most loaded relays need longer. So the timeout also lasts until no pushed shard has arrived for one
+	// pauseDivisor-th of it, up to maxExtensionFactor times as long.
+	pauseDivisor, maxExtensionFactor = 4, 2
 	// minLatency covers the scheduling delays of a host and the spread of the producers' seals.
 	minLatency = 6 * time.Millisecond
 	// sampleCount is the count of blocks from which the latency is predicted.
@@ -40,8 +43,8 @@ type progress struct {
 	isMeasured bool
 	// remoteDelay is how much later than the others the shards of a distant producer may arrive.
 	remoteDelay time.Duration
-	// arrivalTime is that of the latest useful shard.
-	arrivalTime time.Duration
+	// arrivalTime is that of the latest useful shard, and pushLatency the highest latency of one that was not pulled.
+	arrivalTime, pushLatency time.Duration
 }
 
 func (p *progress) addExpected(size int) {
@@ -51,7 +54,9 @@ func (p *progress) addExpected(size int) {
 
 // recordProgress notes that message has brought gain bytes of a bucket.
 func (r *Receiver) recordProgress(p *progress, current *fetch, message *arrival, gain int) {
-	current.missingSize, p.missingSize = current.missingSize-gain, p.missingSize-gain
+	if p.missingSize -= gain; !message.IsRepair {
+		p.pushLatency = max(p.pushLatency, current.getLatency(message))
+	}
 	if p.arrivalTime = r.Loop.Elapsed(); p.isMeasured {
 		return
 	}
@@ -102,7 +107,8 @@ func (h latencyHistory) computeTimeout(p *progress) time.Duration {
 		latency = min(max(float64(p.latency), latest, predictions[len(h)/2]), limit)
 	}
 	if p.neededSize > 0 {
-		latency = max(latency, float64(p.size-p.neededSize)/maxRate*float64(time.Second))
+		latency = max(latency, largeShareFactor*float64(p.size-p.neededSize)/maxRate*float64(time.Second))
 	}
-	return max(time.Duration(timeoutFactor*latency), time.Duration(latency)+p.remoteDelay)
+	timeout := max(time.Duration(timeoutFactor*latency), time.Duration(latency)+p.remoteDelay)
+	return min(max(timeout, p.pushLatency+timeout/pauseDivisor), maxExtensionFactor*timeout)
 }

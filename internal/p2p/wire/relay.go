@@ -52,6 +52,8 @@ type Shard struct {
 	Data []byte
 	// Recipients holds the indexes of the hosts to which the receiver should forward the shard. Only a producer may set it.
 	Recipients protocol.Bitmap
+	// IsPrepositioned restricts Recipients to the bucket's committee of draw 0, which the producer did not know yet.
+	IsPrepositioned bool
 }
 
 // ShardPull asks a producer, or a host that has forwarded a shard of the bucket, for shards. Without buckets it asks a
@@ -76,9 +78,11 @@ type BackupNotice struct {
 	Committees []Committee
 }
 
-// PushNotice tells the other producers that the sender has sent its part of a block to the committees of draw 0.
+// PushNotice tells the other producers that the sender is sending its part of a block for the committees of draw 0.
 type PushNotice struct {
 	HeaderHash protocol.Hash
+	// Producers has the bit of each producer index among which the sender has divided the block. Without its own, it sends nothing.
+	Producers uint64
 }
 
 // HomeProbe states which producers a host prefers, and asks the receiving producer for a HomeAnswer unless Nonce is 0.

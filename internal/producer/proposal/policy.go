@@ -51,8 +51,8 @@ var (
 	errOversized = errors.New("starts a payload that exceeds max_payload_size")
 )
 
-// targetBucketTransferCount balances a host's cost for each bucket against uneven work among hosts (journal/relay.md).
-const targetBucketTransferCount = 32
+// targetBucketTransferCount balances a host's cost for each bucket against uneven work among hosts (journal/prepositioned-buckets.md).
+const targetBucketTransferCount = 128
 
 // HonestPolicy follows the protocol.
 type HonestPolicy struct{}

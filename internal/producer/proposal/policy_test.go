@@ -14,8 +14,8 @@ func TestSmallBlocksUseFewBucketsWithinTheirCapacity(t *testing.T) {
 		expected       []uint32
 	}{
 		{0, 1 << 20, []uint32{0, 0, 0, 0}},
-		{32, 1 << 20, []uint32{0, 0, 0, 32}},
-		{33, 1 << 20, []uint32{0, 0, 16, 33}},
+		{128, 1 << 20, []uint32{0, 0, 0, 128}},
+		{129, 1 << 20, []uint32{0, 0, 64, 129}},
 		{1000, 1 << 20, []uint32{250, 500, 750, 1000}},
 		{3, 4096, []uint32{0, 1, 2, 3}},
 	} {

@@ -39,7 +39,7 @@ func newAccusationHooks(b *instance) hooks {
 		b.SendVoidVote(header, positions.ListProducers(b.Chain)...)
 		bucket, _ := committees.Draw(0).Locate(checkers[0])
 		receiver.Release(header.Height)
-		receiver.Fetch(header, bucket, b.Network.IsConnected, func(data *protocol.BucketData) {
+		receiver.Fetch(header, committees, bucket, b.Network.IsConnected, func(data *protocol.BucketData) {
 			// The true bucket and, usually, the named parent: a receiver must re-execute to refute this.
 			proof := &protocol.FraudProof{Header: *header, IsSealed: true, Seal: block.Sealed.Seal, Named: *b.Records.GetLatestCertificate(), Data: *data}
 			if named, _ := b.Records.GetCertificate(max(header.Number, 2) - 2); b.Chain.GetDepth() > 1 && named != nil {
