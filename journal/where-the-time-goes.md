@@ -177,3 +177,17 @@ is also missing here, at 67. The next run should alternate both releases on one 
 ## Both releases on one set of machines
 
 **Question.** Is the tail at 20,000 phones/s across regions worse than that of 0.3.0, or was it the machines? One machine cannot hold five gateways, five generators and 992 hosts.
+
+The two releases alternated on one set of machines, newer first, with `regional` links, 50 ms blocks and 18 s of load on a new network each time. No transfer was refused, timed out or answered wrongly.
+
+| | c6f1c7b, runs 1; 2 | 0.3.0, runs 1; 2 |
+|---|---|---|
+| Receipt p50 | 349; 294 | 450; 463 |
+| Receipt p99 | **2,593**; 442 | 1,061; 657 |
+| Median block: sealed; hosts have their buckets; certificate | 97, 141, 187; 100, 146, 184 | 116, 222, 277; 130, 227, 296 |
+| A host's CPU time from header to vote | 22; 18 | 41; 38 |
+| Cores of a gateway | 3.0; 2.8 | 3.1; 3.0 |
+
+**It was mostly the machines, and the guess about the gateways' shedding was wrong.** On these, 0.3.0 missed its earlier 468 by far, and the newer commit was 100 to 170 ms faster at the median.
+The 2,593 comes from the first 3 s of the first load that these machines ever ran, with 16% of one producer's time stolen. Two heights then needed several rounds: all producers had validated a proposal,
+and a later, larger one was decided, of 10,000 and then 24,533 transfers. So a round's timeout amplifies a slow start. Two runs cannot say whether 0.3.0 does that less.
