@@ -1,9 +1,21 @@
 package api
 
-import "github.com/sitarapay/bucketchain/protocol"
+import (
+	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
 
 // MaxBatchSize is the most transactions that one SubmitRequest may hold.
 const MaxBatchSize = 1000
+
+// MinUploadRate is the least rate, in bytes a second, at which a node keeps reading a request's body.
+const MinUploadRate = 1024
+
+// ComputeUploadTimeout returns the time that a body of size bytes takes at MinUploadRate.
+func ComputeUploadTimeout(size int) time.Duration {
+	return time.Duration(size) * time.Second / MinUploadRate
+}
 
 // TransactionStatus is what a node knows of a transaction.
 type TransactionStatus string

@@ -79,7 +79,7 @@ func (f *Forwarder) forwardBatch(transfers []protocol.Transfer) ([]protocol.Hash
 func submitBatch(node *upstream.Node, encoded [][]byte) []error {
 	ctx, cancel := context.WithTimeout(context.Background(), forwardTimeout)
 	defer cancel()
-	list, err := node.SubmitTransactions(ctx, encoded, 0)
+	list, err := node.Submissions.SubmitTransactions(ctx, encoded, 0)
 	refusals := make([]error, len(encoded))
 	if first, isAPIError := errors.AsType[*api.Error](err); isAPIError && isRefusal(first) {
 		for index := range refusals {

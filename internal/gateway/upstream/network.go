@@ -39,15 +39,6 @@ func newDownloadScope() *downloadScope {
 	return &downloadScope{ctx, cancel}
 }
 
-// gatewayTransport sets feed.GatewayHeader in each request.
-type gatewayTransport struct{ http.RoundTripper }
-
-func (t gatewayTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	request = request.Clone(request.Context())
-	request.Header.Set(feed.GatewayHeader, "1")
-	return t.RoundTripper.RoundTrip(request)
-}
-
 // resolvePeer yields the upstreams that receive the messages to peer.
 func (s *Set) resolvePeer(peer wire.Peer) iter.Seq[*Node] {
 	return func(yield func(*Node) bool) {

@@ -39,7 +39,9 @@ const (
 // Node is one upstream.
 type Node struct {
 	*client.Endpoint
-	peer wire.Peer
+	// Submissions is the same node on other connections.
+	Submissions *client.Endpoint
+	peer        wire.Peer
 	// status is nil while the node does not answer for this chain.
 	status atomic.Pointer[api.Status]
 	// roundTrip is the time.Duration that a status takes. tieBreaker is random, and orders equally near nodes.
@@ -60,6 +62,8 @@ type Options struct {
 	URLs   []string
 	Loop   eventloop.Loop
 	Logger *slog.Logger
+	// MaxSocketCount is the connections' share of the open files, or zero. CountSockets is higher only with very many URLs.
+	MaxSocketCount int
 }
 
 // Set holds a gateway's upstreams, and implements wire.Network. It is safe for concurrent use.
@@ -68,6 +72,7 @@ type Options struct {
 // that claims its name.
 type Set struct {
 	Options
+	limits  connectionLimits
 	nodes   []*Node
 	members []membership.Member
 	handler wire.Handler
@@ -81,12 +86,14 @@ type Set struct {
 
 // NewSet returns a set that connects once Run is called.
 func NewSet(options Options) *Set {
-	s, httpClient := &Set{Options: options, members: membership.ListGenesisMembers(options.Chain)}, client.NewHTTPClient()
-	httpClient.Transport = gatewayTransport{httpClient.Transport}
+	s := &Set{Options: options, limits: divideConnections(options.MaxSocketCount, len(options.URLs)), members: membership.ListGenesisMembers(options.Chain)}
 	s.download.Store(newDownloadScope())
 	s.takenProofs = verification.NewCache[wire.RecordKey, time.Time](takenProofCount)
 	for index, url := range options.URLs {
-		s.nodes = append(s.nodes, &Node{tieBreaker: rand.Uint32(), Endpoint: client.NewEndpoint(url, httpClient), peer: wire.Peer(len(s.members) + index), requests: make(chan wire.Message, maxQueuedRequests)})
+		s.nodes = append(s.nodes, &Node{
+			Endpoint: client.NewEndpoint(url, newHTTPClient(s.limits.control)), Submissions: client.NewEndpoint(url, newHTTPClient(s.limits.submission)),
+			tieBreaker: rand.Uint32(), peer: wire.Peer(len(s.members) + index), requests: make(chan wire.Message, maxQueuedRequests),
+		})
 	}
 	return s
 }

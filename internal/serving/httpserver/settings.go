@@ -39,7 +39,7 @@ type Settings struct {
 	CORSOrigins         []string `toml:"cors_origins" comment:"Origins whose web pages may call the API. \"*\" allows all."`
 	AllowedClients      []string `toml:"allowed_clients" comment:"The only IP addresses or CIDR ranges that may connect, such as those of gateways and monitoring. Empty allows all."`
 	ServePeers          bool     `toml:"serve_peers" comment:"Makes this node a seed for leaves: GET /v1/peers publishes the address book, including the mesh addresses of producers."`
-	ReadTimeoutMS       int      `toml:"read_timeout_ms" comment:"The time that a client has to send a whole request."`
+	ReadTimeoutMS       int      `toml:"read_timeout_ms" comment:"The time that a client has to send a request. A body that keeps arriving gets 1 s more for each KiB."`
 	MaxConnections      int      `toml:"max_connections" comment:"Open connections. A node lowers it to what its limit on open files leaves."`
 	MaxWaiters          int      `toml:"max_waiters" comment:"Requests that wait for a receipt or a list. A batch counts once for every 32 transfers."`
 	MaxEventStreams     int      `toml:"max_event_streams" comment:"Open /v1/events streams."`

@@ -162,7 +162,8 @@ func addConnectionState(ctx context.Context, connection net.Conn) context.Contex
 // fails with the reason, so that its route answers it, with the usual headers and metrics, and parses nothing.
 func (s *Server) delayTransfers(routes http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := s.waitForTurn(request); err != nil {
+		err := s.waitForTurn(request)
+		if s.paceBody(writer, request); err != nil {
 			// net/http closes a connection with a large unread body, and the client may then miss the refusal.
 			_, _ = io.CopyN(io.Discard, request.Body, maxSubmitBodySize)
 			request.Body = refusedBody{err}

@@ -17,6 +17,9 @@ const MAX_RESPONSE_SIZE = 8 << 20;
 /** How long a node holds a submission while no block becomes final. It is below common proxy timeouts. */
 const STALL_WAIT_MS = 14_000;
 
+/** The least rate, in bytes a second, at which a node keeps reading a request. */
+const MIN_UPLOAD_RATE = 1024;
+
 /** Returns how long one node may hold a submission while blocks become final. */
 const computeReceiptWaitMs = ({ receiptTimer }: LightClient): number => Math.min(Math.round(2 * receiptTimer.delayMs) + 2000, MAX_SERVER_WAIT_MS);
 
@@ -28,8 +31,9 @@ async function submitTransfers(delivery: Delivery, producer: Endpoint, isFirstSu
   const waitMs = Math.max(receiptWaitMs, STALL_WAIT_MS);
   const query = `wait=final&timeout=${waitMs}ms&max_blocks=${Math.floor(receiptWaitMs / chain.parameters.blockIntervalMs) + 1}${waitsForStall ? '&stall=wait' : ''}`;
   const body = { transactions: records.map(({ transfer }) => encodeBase64(encode(Transfer, transfer))) };
+  const uploadMs = Math.floor((1000 * JSON.stringify(body).length) / MIN_UPLOAD_RATE);
   const startMs = performance.now();
-  const answer = await producer.requestJson(`/v1/transactions?${query}`, { body, signal: delivery.signal, extraTimeoutMs: waitMs, maxSize: MAX_RESPONSE_SIZE }).catch(async (error: unknown) => {
+  const answer = await producer.requestJson(`/v1/transactions?${query}`, { body, signal: delivery.signal, extraTimeoutMs: waitMs + uploadMs, maxSize: MAX_RESPONSE_SIZE }).catch(async (error: unknown) => {
     if (error instanceof EndpointError && error.serverCode && error.serverCode !== 'expired') await store.updatePayments(records, { isReceived: true });
     throw error;
   });
