@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http/httptrace"
@@ -121,16 +122,17 @@ func (c *Client) submitTransfers(ctx context.Context, producer *Endpoint, transf
 	if len(transfers) == 0 {
 		return context.Canceled
 	}
-	ids, encoded := make([]protocol.Hash, len(transfers)), make([][]byte, len(transfers))
+	ids, encoded, size := make([]protocol.Hash, len(transfers)), make([][]byte, len(transfers)), 0
 	for index, outgoing := range transfers {
 		ids[index], encoded[index] = outgoing.id, protocol.Encode(&outgoing.transfer)
+		size += base64.StdEncoding.EncodedLen(len(encoded[index]))
 	}
 	waitTimeout := c.getWaitTimeout()
 	query := fmt.Sprintf("%s&max_blocks=%d", formatWaitQuery(max(waitTimeout, stallWaitTimeout)), waitTimeout/c.chain.GetLatestEpoch().BlockInterval()+1)
 	if waitsForStall {
 		query += "&stall=wait"
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(waitTimeout, stallWaitTimeout)+requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(waitTimeout, stallWaitTimeout)+requestTimeout+api.ComputeUploadTimeout(size))
 	defer cancel()
 	var receipts []*Receipt
 	list, err := producer.postTransactions(ctx, encoded, query)
