@@ -68,7 +68,7 @@ func (c *Client) readBlockRun(ctx context.Context, run *blockRun, start Checkpoi
 		*run = blockRun{last: last, number: lastNumber, hash: last.Header.Hash()}
 	}
 	for ; run.number > start.Number; run.number-- {
-		block, err := c.requestBlock(ctx, run.number, run.hash)
+		block, err := c.requestBlock(ctx, run.number, run.hash, blockHedgeDelay)
 		if err != nil {
 			return nil, err
 		}
@@ -92,8 +92,8 @@ func (c *Client) readBlockRun(ctx context.Context, run *blockRun, start Checkpoi
 }
 
 // requestBlock returns the block whose header has hash, with verified transfers and results.
-func (c *Client) requestBlock(ctx context.Context, number uint64, hash protocol.Hash) (*protocol.Block, error) {
-	return hedgeRequests(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), blockHedgeDelay, blockTimeout, func(ctx context.Context, endpoint *Endpoint) (*protocol.Block, error) {
+func (c *Client) requestBlock(ctx context.Context, number uint64, hash protocol.Hash, hedgeDelay time.Duration) (*protocol.Block, error) {
+	return hedgeRequests(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), hedgeDelay, blockTimeout, func(ctx context.Context, endpoint *Endpoint) (*protocol.Block, error) {
 		block, err := endpoint.GetBlock(ctx, number)
 		if err != nil {
 			return nil, err

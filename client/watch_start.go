@@ -109,7 +109,7 @@ func (c *Client) rewindToCall(ctx context.Context, latest *Account, callTime tim
 			header.Number+maxBlockCount <= latest.GetCompleteNumber() && header.TimestampMS+uint64(delay.Milliseconds()) < endTimestampMS
 	}
 	for hash := header.Hash(); !precedesCall(header); {
-		block, err := c.requestBlock(ctx, header.Number, hash)
+		block, err := c.requestBlock(ctx, header.Number, hash, blockHedgeDelay)
 		if err != nil {
 			return state, false
 		}

@@ -60,7 +60,7 @@ func TestBodyMayTakeLongerThanTheReadTimeoutWhileItArrives(t *testing.T) {
 			for buffer := make([]byte, size); err == nil; {
 				_, err = request.Body.Read(buffer)
 			}
-			if (err == io.EOF) != test.isComplete || time.Until(uplink.writeDeadline) < maxWaitTimeout { //nolint:errorlint // Read returns io.EOF itself.
+			if (err == io.EOF) != test.isComplete || time.Until(uplink.writeDeadline) < maxWaitTimeout {
 				t.Errorf("%s: read error is %v, and the answer has %v", name, err, time.Until(uplink.writeDeadline))
 			}
 		})
