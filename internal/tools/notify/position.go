@@ -12,7 +12,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const positionFormat = "bucketchain-notify-position/1"
+const positionFormat = "bucketchain/notify-position/v1"
 
 // position is the durable state of a notifier.
 type position struct {
