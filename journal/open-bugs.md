@@ -14,10 +14,8 @@ The [known issues](../docs/known-issues.md) list each open cause with its expect
 
 ### Could halt, hang or refuse
 
-- At full size, the p99 at 20,000 phones/s was worse than that of 0.3.0 in three runs ([where-the-time-goes.md](where-the-time-goes.md)).
 - A gateway at three times its capacity lets many phones time out unrefused, probably in the kernel's accept queue. Over HTTPS a shed connection is only closed.
 - The Go `SendBatch` still resubmits after a partial refusal, and only `bench` uses `stream=true`. `bench` waits until its timeout for another client's unfunded transfers.
-- Connections to upstreams can still use up a gateway's files, and a batch pays nothing over a slow uplink.
 - By reading, a leader with a slow clock causes brief refusals of reads at intervals above about 3 s, and a command's last error message can block on a full standard error.
 - If most producers restart after a long halt and at most a third reaches a pool quorum, blocks are slow and their timestamps early. Producers that are 55 s and 80 s ahead together may stall some blocks for 20 s.
 - A certificate more than 64 numbers after an invalid final block, with no headers between them, still refuses the successor.
