@@ -98,3 +98,10 @@ The probable cause is that lagging verification limits the blocks but not the ba
 
 Deriving the backlog limit from the block limit was then tried, with two such devnets side by side on a machine that also ran fault scenarios. Through the gateway a payment took 1.7, 6.8 and 6.3 s without the change, and 2.6, 1.9 and 3.3 s with it.
 With all endpoints it took 1.8, 7.0 and 7.0 s, and 2.6, 1.8 and 7.3 s. Neither build showed the 20 s, and the receipts of the flood varied tenfold between runs, so the change was not kept. It needs a quiet machine, and a check that it refuses no sustainable step.
+
+## Slow uploads and slow upstreams
+
+A batch of 1,000 transfers needs 10 s at 256 kbit/s, and a node gave a request 5 s, so the wallet repeated it for ever. Smaller requests would have fixed one client, and needed a search for the size.
+A node now keeps reading while a body arrives at 1 KiB/s, and both clients allow that time. A slow sender can hold a connection longer, within its address's share of the connections and of the request memory.
+
+A gateway opened a connection for each batch that a slow upstream held, outside its budget of open files. Each upstream now has a fixed count, which the budget includes. Submissions have their own, because one limit would queue the status and the blocks behind them.

@@ -34,6 +34,7 @@ func NewRootCommand() *cobra.Command {
 		newOddsCommand(),
 		newProducerCommand(),
 		newWalletCommand(),
+		newNotifyCommand(),
 		newStakeCommand(),
 		newFraudCommand(),
 		newBenchCommand(),
