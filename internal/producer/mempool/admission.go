@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/platform/prefetch"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
@@ -89,16 +90,19 @@ func (p *Pool) Add(entries []*Entry, origin Origin) []error {
 
 // checkEntries applies the backlog limit too. It does not report conflicts among entries, because any may be forged.
 func (p *Pool) checkEntries(entries []*Entry, accounts []trie.Slot, origin Origin) []error {
-	errs := make([]error, len(entries))
+	errs, queues, projected := make([]error, len(entries)), make([]*senderQueue, len(entries)), make([]senderUsage, len(entries))
+	previous := linkSenders(entries)
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	p.senders.prefetchKeys(len(entries), func(i int) protocol.Address { return entries[i].Sender })
+	p.senders.findValues(queues, func(i int) protocol.Address { return entries[i].Sender })
 	// used and projected hold what the pool and each sender would use after the earlier entries.
-	used, projected, currentBacklog := p.usage, make(map[protocol.Address]senderUsage, len(entries)), p.getBacklog()
+	used, currentBacklog := p.usage, p.getBacklog()
 	for i, entry := range entries {
-		queue, transfer, applied := p.senders.findValue(entry.Sender), &entry.Transfer, currentBacklog
-		sender, isProjected := projected[entry.Sender]
-		if !isProjected {
+		queue, transfer, applied := queues[i], &entry.Transfer, currentBacklog
+		var sender senderUsage
+		if previous[i] >= 0 {
+			sender = projected[previous[i]]
+		} else {
 			sender = queue.getUsage(accounts[i])
 		}
 		// A transfer that closes a gap is exempt, because the transfers behind it are already verified.
@@ -121,9 +125,18 @@ func (p *Pool) checkEntries(entries []*Entry, accounts []trie.Slot, origin Origi
 				used.unfundedCount++
 			}
 		}
-		projected[entry.Sender] = sender
+		projected[i] = sender
 	}
 	return errs
+}
+
+// linkSenders returns for each entry the index of its sender's previous one, or -1.
+func linkSenders(entries []*Entry) []int32 {
+	previous, latest := make([]int32, len(entries)), make(map[protocol.Address]int32, len(entries))
+	for i, entry := range entries {
+		previous[i], latest[entry.Sender] = latest[entry.Sender]-1, int32(i+1)
+	}
+	return previous
 }
 
 // readSenders returns the accounts of the entries' senders as of finalNumber or later, without holding the lock.
@@ -142,20 +155,24 @@ func listSenders(entries []*Entry) []protocol.Address {
 	return senders
 }
 
-func (p *Pool) prefetchIndexes(count int, getEntry func(i int) *Entry) {
-	p.byID.prefetchKeys(count, func(i int) protocol.Hash { return getEntry(i).ID })
-	p.byShortID.prefetchKeys(count, func(i int) uint64 { return getEntry(i).ShortID })
-	p.prefetchRecipientCounters(count, getEntry)
+// prefetchIndexes starts to load what insertEntry and releaseEntry change for entry.
+func (p *Pool) prefetchIndexes(entry *Entry) {
+	p.byID.prefetchKey(entry.ID)
+	p.byShortID.prefetchKey(entry.ShortID)
+	prefetch.Load(p.getRecipientCounter(entry.Transfer.Recipient))
 }
 
-// prefetchRecipientCounters is like index.prefetchKeys.
-//
-//go:noinline
-func (p *Pool) prefetchRecipientCounters(count int, getEntry func(i int) *Entry) (sum int32) {
-	for i := range count {
-		sum += *p.getRecipientCounter(getEntry(i).Transfer.Recipient)
+// prefetchInsertions starts to load what addChunk reads for the first prefetchWidth of entries.
+func (p *Pool) prefetchInsertions(entries []*Entry) {
+	var buffer [prefetchWidth]*senderQueue
+	queues := buffer[:min(prefetchWidth, len(entries))]
+	p.senders.findValues(queues, func(i int) protocol.Address { return entries[i].Sender })
+	for i, queue := range queues {
+		if p.prefetchIndexes(entries[i]); queue != nil {
+			prefetch.Load(&p.summaries[queue.summaryIndex])
+			prefetch.Load(&queue.entries[len(queue.entries)-1])
+		}
 	}
-	return sum
 }
 
 // addEntries adds the entries whose element of errs is nil, or sets that element. It ignores the backlog limit, so that
@@ -174,9 +191,10 @@ func (p *Pool) addChunk(entries []*Entry, accounts []trie.Slot, finalNumber uint
 		// Finalize updated only the senders that had a queue.
 		accounts = p.accounts.GetAccounts(listSenders(entries))
 	}
-	p.senders.prefetchKeys(len(entries), func(i int) protocol.Address { return entries[i].Sender })
-	p.prefetchIndexes(len(entries), func(i int) *Entry { return entries[i] })
 	for i, entry := range entries {
+		if i%prefetchWidth == 0 {
+			p.prefetchInsertions(entries[i:])
+		}
 		if errs[i] != nil {
 			continue
 		}
@@ -192,7 +210,7 @@ func (p *Pool) addChunk(entries []*Entry, accounts []trie.Slot, finalNumber uint
 			continue
 		}
 		if queue == nil {
-			queue = p.addQueue(entry.Sender, accounts[i])
+			queue = p.addQueue(entry, accounts[i])
 		}
 		if p.insertEntry(queue, entry, origin); p.byID.count > p.config.getMaxCount() {
 			p.evictCheapest()

@@ -36,11 +36,11 @@ func BenchmarkBlock(b *testing.B) {
 	parallel.RunEach(len(leaves), hashChunkSize, func(i int) {
 		leaves[i] = trie.Leaf{Key: getAddress(i).TrieKey(), Account: trie.Account{Balance: 1 << 40}}
 	})
-	for _, size := range []struct{ limit, pendingCount int }{{500, 500}, {7500, 7500}, {50_000, 50_000}, {50_000, 125_000}} {
+	for _, size := range []struct{ limit, pendingCount int }{{500, 500}, {7500, 7500}, {50_000, 50_000}, {50_000, 125_000}, {200_000, 200_000}, {200_000, 400_000}} {
 		b.Run(fmt.Sprintf("limit=%d/pending=%d", size.limit, size.pendingCount), func(b *testing.B) {
 			accounts, _ := state.Build(0, leaves)
 			view, random, nonces := accounts.NewView(nil), rand.New(rand.NewPCG(1, 2)), make([]uint64, len(leaves))
-			pool, durations := New(NewConfig(60_000), view, Head{}), map[string]time.Duration{}
+			pool, durations := New(NewConfig(max(60_000, size.limit)), view, Head{}), map[string]time.Duration{}
 			measureStep := func(name string, run func()) {
 				start := time.Now()
 				run()
@@ -48,19 +48,21 @@ func BenchmarkBlock(b *testing.B) {
 			}
 			for number := uint64(1); b.Loop(); number++ {
 				for pool.GetStats().ExecutableCount < size.pendingCount {
-					batch := make([]*Entry, 250)
-					for i := range batch {
+					transfers := make([]protocol.Transfer, 250)
+					for i := range transfers {
 						sender := int(float64(len(leaves)) * math.Pow(0.05+0.95*random.Float64(), 5))
-						batch[i] = makeEntry(makeTransfer(sender, random.IntN(len(leaves)), nonces[sender]))
+						transfers[i] = makeTransfer(sender, random.IntN(len(leaves)), nonces[sender])
 						nonces[sender]++
 					}
+					var batch []*Entry
+					measureStep("hash", func() { batch = NewEntries(protocol.Hash{1}, transfers) })
 					measureStep("admit", func() {
 						pool.Admit(batch, Forwarded, func(transfers []protocol.Transfer) []error { return make([]error, len(transfers)) })
 					})
 				}
 				var selected []*Entry
 				measureStep("select", func() { selected = pool.Select(view, number, size.limit, nil) })
-				block := state.Block{Number: number, IDs: make([]protocol.Hash, size.limit), EndIndexes: state.CutBuckets(size.limit, 1), Epoch: protocol.NewChain(protocol.Spec{}, nil, nil).GetGenesisEpoch()}
+				block := state.Block{Number: number, IDs: make([]protocol.Hash, size.limit), EndIndexes: state.CutBuckets(size.limit, 100), Epoch: protocol.NewChain(protocol.Spec{}, nil, nil).GetGenesisEpoch()}
 				for _, entry := range selected {
 					block.Transfers = append(block.Transfers, entry.Transfer)
 				}

@@ -11,13 +11,10 @@ type dependentQueue struct {
 
 // appendDependents appends to entries, which all succeed in the block with the given number, each transfer that their
 // credits cover, and then those that these cover. It marks them as covered. At most freeCount were not selected before.
-// queues may have nil elements.
 func appendDependents(entries []*Entry, queues []*dependentQueue, number uint64, freeCount int) []*Entry {
 	bySender := map[protocol.Address]*dependentQueue{}
 	for _, queue := range queues {
-		if queue != nil {
-			bySender[queue.candidates[0].entry.Sender] = queue
-		}
+		bySender[queue.candidates[0].entry.Sender] = queue
 	}
 	for i := 0; i < len(entries) && len(bySender) > 0; i++ {
 		credit := &entries[i].Transfer

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
@@ -12,38 +11,39 @@ import (
 type Entry struct {
 	Transfer protocol.Transfer
 	ID       protocol.Hash
-	// ShortID is ComputeShortID of the transfer.
+	// ShortID names the transfer in compact proposals. It covers the signature, because a payload commits to the
+	// signature and one ID can have several valid ones.
 	ShortID uint64
-	// Sender is the address of Transfer.Sender.
-	Sender protocol.Address
+	// Sender is the address of Transfer.Sender, and senderPrefix is the start of its trie key.
+	Sender       protocol.Address
+	senderPrefix uint32
 }
 
 // NewEntry returns the entry of transfer on the chain chainID. It verifies nothing.
 func NewEntry(chainID protocol.Hash, transfer protocol.Transfer) *Entry {
-	id := transfer.ComputeID(chainID)
-	return &Entry{Transfer: transfer, ID: id, ShortID: ComputeShortID(id, &transfer), Sender: transfer.Sender.Address()}
-}
-
-// ComputeShortID returns the name of transfer, whose ID is id, in compact proposals. It covers the signatures,
-// because a payload commits to them and one ID can have several valid ones.
-func ComputeShortID(id protocol.Hash, transfer *protocol.Transfer) uint64 {
-	preimage := append(append(make([]byte, 0, len(id)+2*len(transfer.Signature)), id[:]...), transfer.Signature[:]...)
-	if transfer.Kind() == protocol.KindSponsored {
-		signature := transfer.GetSponsorSignature()
-		preimage = append(preimage, signature[:]...)
-	}
-	digest := sha256.Sum256(preimage)
-	return binary.BigEndian.Uint64(digest[:])
-}
-
-// isExpired reports whether the block after the last final one is past the transfer's expiry.
-func (p *Pool) isExpired(transfer *protocol.Transfer) bool {
-	return transfer.Expiry <= p.head.Number
+	return NewEntries(chainID, []protocol.Transfer{transfer})[0]
 }
 
 // NewEntries is NewEntry for each transfer, on all cores if there are many.
 func NewEntries(chainID protocol.Hash, transfers []protocol.Transfer) []*Entry {
 	entries := make([]*Entry, len(transfers))
-	parallel.RunEach(len(transfers), 4096, func(index int) { entries[index] = NewEntry(chainID, transfers[index]) })
+	_ = parallel.RunChunks(len(transfers), 4096, func(start, end int) error {
+		chunk := transfers[start:end]
+		ids, senders := protocol.ComputeTransferIDs(chainID, chunk), protocol.ComputeSenderAddresses(chunk)
+		signedHashes, keys := protocol.ComputeSignedHashes(chunk, ids), protocol.ComputeTrieKeys(senders)
+		for i := range chunk {
+			// Entries share no allocation, because one pending transfer would retain its whole request.
+			entries[start+i] = &Entry{
+				Transfer: chunk[i], ID: ids[i], ShortID: binary.BigEndian.Uint64(signedHashes[i][:]),
+				Sender: senders[i], senderPrefix: binary.BigEndian.Uint32(keys[i][:]),
+			}
+		}
+		return nil
+	})
 	return entries
+}
+
+// isExpired reports whether the block after the last final one is past the transfer's expiry.
+func (p *Pool) isExpired(transfer *protocol.Transfer) bool {
+	return transfer.Expiry <= p.head.Number
 }

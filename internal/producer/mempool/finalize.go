@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
+	"github.com/sitarapay/bucketchain/internal/platform/prefetch"
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 // A waiting transfer is evicted after maxWaitingBlocks final blocks and maxWaitingSeconds, or in a crowded pool after
@@ -36,7 +38,10 @@ func (p *Pool) Finalize(head Head, transfers []protocol.Transfer) {
 	needsRecipients := p.unfundedCount > 0
 	p.unlock()
 	addresses := make([]protocol.Address, len(transfers))
-	parallel.RunEach(len(transfers), hashChunkSize, func(i int) { addresses[i] = transfers[i].Sender.Address() })
+	_ = parallel.RunChunks(len(transfers), hashChunkSize, func(start, end int) error {
+		copy(addresses[start:], protocol.ComputeSenderAddresses(transfers[start:end]))
+		return nil
+	})
 	if addresses = slices.Compact(addresses); needsRecipients {
 		for i := range transfers {
 			addresses = append(addresses, transfers[i].Recipient)
@@ -60,22 +65,23 @@ func (p *Pool) Reload(head Head) {
 
 // reloadAccounts updates the queues of addresses, and then removes the expired and timed-out transfers of all queues.
 func (p *Pool) reloadAccounts(addresses []protocol.Address) {
-	var queues []*senderQueue
+	buffer := make([]*senderQueue, min(len(addresses), chunkSize))
 	for chunk := range slices.Chunk(addresses, chunkSize) {
-		queues = queues[:0]
 		p.mutex.RLock()
-		p.senders.prefetchKeys(len(chunk), func(i int) protocol.Address { return chunk[i] })
-		for _, address := range chunk {
-			if queue := p.senders.findValue(address); queue != nil {
+		p.senders.findValues(buffer[:len(chunk)], func(i int) protocol.Address { return chunk[i] })
+		p.mutex.RUnlock()
+		queues := buffer[:0]
+		for i, address := range chunk {
+			if queue := buffer[i]; queue != nil {
 				chunk[len(queues)], queues = address, append(queues, queue)
 			}
 		}
-		prefetchFirstEntries(queues)
-		p.prefetchIndexes(len(queues), func(i int) *Entry { return queues[i].entries[0].Entry })
-		p.mutex.RUnlock()
 		accounts := p.accounts.GetAccounts(chunk[:len(queues)])
 		p.mutex.Lock()
 		for i, queue := range queues {
+			if i%prefetchWidth == 0 {
+				p.prefetchReleases(queues[i:min(i+prefetchWidth, len(queues))], accounts[i:])
+			}
 			p.updateAccount(queue, accounts[i])
 		}
 		p.unlock()
@@ -89,18 +95,33 @@ func (p *Pool) reloadAccounts(addresses []protocol.Address) {
 	}
 }
 
-// prefetchFirstEntries is like index.prefetchKeys, for the fields that releaseEntry reads.
-//
-//go:noinline
-func prefetchFirstEntries(queues []*senderQueue) (sum uint64) {
-	for _, queue := range queues {
-		sum += uint64(queue.executable.length) + uint64(queue.entries[0].origin)
+// prefetchReleases starts to load what updateAccount reads for each queue and its element of accounts.
+// Each loop reads only what the loop before it has requested.
+func (p *Pool) prefetchReleases(queues []*senderQueue, accounts []trie.Slot) {
+	var buffer [prefetchWidth][]pooledEntry
+	released := buffer[:len(queues)]
+	for i, queue := range queues {
+		if len(queue.entries) > 0 && accounts[i].Nonce > queue.account.Nonce {
+			released[i] = queue.entries[:min(accounts[i].Nonce-queue.account.Nonce, uint64(len(queue.entries)), chunkSize)]
+			p.senders.prefetchKey(queue.address)
+			prefetch.Load(&queue.entries[0])
+			prefetch.Load(&p.summaries[queue.summaryIndex])
+		}
 	}
-	for _, queue := range queues {
-		entry := queue.entries[0].Entry
-		sum += uint64(entry.Transfer.Recipient[0]) + entry.Transfer.Nonce + uint64(entry.ID[0]) + entry.ShortID
+	for _, entries := range released {
+		for i := range entries {
+			prefetch.Load(entries[i].Entry)
+		}
 	}
-	return sum
+	// deleteQueue moves the last summaries.
+	for _, summary := range p.summaries[max(0, len(p.summaries)-len(queues)):] {
+		prefetch.Load(&summary.queue.summaryIndex)
+	}
+	for _, entries := range released {
+		for i := range entries {
+			p.prefetchIndexes(entries[i].Entry)
+		}
+	}
 }
 
 // listDueQueues returns the queues that may hold an expired or timed-out transfer. It costs about 4 ns per sender.

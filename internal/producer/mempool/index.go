@@ -1,6 +1,13 @@
 package mempool
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+
+	"github.com/sitarapay/bucketchain/internal/platform/prefetch"
+)
+
+// prefetchWidth is the count of keys whose cache misses overlap. Their memory must fit the L1 or L2 cache.
+const prefetchWidth = 64
 
 // index is a hash table with linear probing. Unlike a map, it lets a batch load its slots beforehand, so that their
 // cache misses overlap (journal/mempool.md). Its seed is random, so that senders cannot choose colliding keys.
@@ -26,29 +33,43 @@ func (x *index[K, V]) getSlot(position uint64) *indexSlot[V] {
 	return &x.slots[position&uint64(len(x.slots)-1)]
 }
 
-// prefetchKeys loads the first slot of count keys. The result and the directive keep the compiler from removing the loads.
-//
-//go:noinline
-func (x *index[K, V]) prefetchKeys(count int, getKey func(i int) K) (sum uint64) {
-	var buffer [64]uint64
-	for start := 0; start < count; start += len(buffer) {
-		hashes := buffer[:min(len(buffer), count-start)]
+// prefetchKey starts to load the first slot of key, and returns the key's hash.
+func (x *index[K, V]) prefetchKey(key K) uint64 {
+	hash := x.hashKey(key)
+	prefetch.Load(x.getSlot(hash))
+	return hash
+}
+
+// findValues sets values[i] to the value of getKey(i) or nil, and leaves the values in the cache.
+func (x *index[K, V]) findValues(values []*V, getKey func(i int) K) {
+	var buffer [prefetchWidth]uint64
+	for start := 0; start < len(values); start += prefetchWidth {
+		hashes := buffer[:min(prefetchWidth, len(values)-start)]
 		for i := range hashes {
-			hashes[i] = x.hashKey(getKey(start + i))
+			hashes[i] = x.prefetchKey(getKey(start + i))
 		}
 		for _, hash := range hashes {
-			sum += x.getSlot(hash).hash + x.getSlot(hash+1).hash
+			for position := hash; x.getSlot(position).value != nil; position++ {
+				if slot := x.getSlot(position); slot.hash == hash {
+					prefetch.Load(slot.value)
+					break
+				}
+			}
+		}
+		for i, hash := range hashes {
+			values[start+i] = x.findSlot(getKey(start+i), hash).value
 		}
 	}
-	return sum
 }
 
 // findValue returns the value with the given key, or nil.
-func (x *index[K, V]) findValue(key K) *V {
-	hash := x.hashKey(key)
+func (x *index[K, V]) findValue(key K) *V { return x.findSlot(key, x.hashKey(key)).value }
+
+// findSlot returns the slot that holds key, or else the empty one in which it belongs.
+func (x *index[K, V]) findSlot(key K, hash uint64) *indexSlot[V] {
 	for position := hash; ; position++ {
 		if slot := x.getSlot(position); slot.value == nil || slot.hash == hash && x.getKey(slot.value) == key {
-			return slot.value
+			return slot
 		}
 	}
 }
@@ -56,9 +77,12 @@ func (x *index[K, V]) findValue(key K) *V {
 // addValue ignores a value whose key is present.
 func (x *index[K, V]) addValue(value *V) {
 	key := x.getKey(value)
-	if x.findValue(key) != nil {
+	hash := x.hashKey(key)
+	slot := x.findSlot(key, hash)
+	if slot.value != nil {
 		return
 	}
+	*slot = indexSlot[V]{hash, value}
 	if x.count++; 2*x.count > len(x.slots) {
 		slots := x.slots
 		x.slots = make([]indexSlot[V], 2*len(slots))
@@ -68,7 +92,6 @@ func (x *index[K, V]) addValue(value *V) {
 			}
 		}
 	}
-	x.storeSlot(indexSlot[V]{x.hashKey(key), value})
 }
 
 func (x *index[K, V]) storeSlot(slot indexSlot[V]) {
@@ -87,11 +110,12 @@ func (x *index[K, V]) deleteValue(value *V) {
 			return
 		}
 	}
-	*x.getSlot(position), x.count = indexSlot[V]{}, x.count-1
 	// The rest of the cluster may have probed past the deleted slot.
-	for position++; x.getSlot(position).value != nil; position++ {
-		slot := *x.getSlot(position)
-		*x.getSlot(position) = indexSlot[V]{}
-		x.storeSlot(slot)
+	mask := uint64(len(x.slots) - 1)
+	for next := position + 1; x.getSlot(next).value != nil; next++ {
+		if slot := x.getSlot(next); (next-slot.hash)&mask >= next-position {
+			*x.getSlot(position), position = *slot, next
+		}
 	}
+	*x.getSlot(position), x.count = indexSlot[V]{}, x.count-1
 }

@@ -114,10 +114,7 @@ func (p *Pool) GetByShortIDs(shortIDs []uint64) []*Entry {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	_ = parallel.RunChunks(len(shortIDs), hashChunkSize, func(start, end int) error {
-		p.byShortID.prefetchKeys(end-start, func(i int) uint64 { return shortIDs[start+i] })
-		for i := start; i < end; i++ {
-			entries[i] = p.byShortID.findValue(shortIDs[i])
-		}
+		p.byShortID.findValues(entries[start:end], func(i int) uint64 { return shortIDs[start+i] })
 		return nil
 	})
 	return entries

@@ -58,7 +58,8 @@ type pooledEntry struct {
 
 // senderQueue holds one sender's transfers. It is in the pool only while it is not empty.
 type senderQueue struct {
-	address protocol.Address
+	address   protocol.Address
+	keyPrefix uint32
 	// account is from a final state. It lacks later credits, unless unfundedCount is positive.
 	account trie.Slot
 	// entries is sorted by nonce. The first executable.length of them are executable.
@@ -79,13 +80,15 @@ type queueSummary struct {
 	waitingSince Head
 	// feeLevel is that of the last executable entry, which is the lowest, or noFeeLevel.
 	feeLevel uint64
+	// keyPrefix is the start of the sender's trie key.
+	keyPrefix uint32
 }
 
 // noFeeLevel is no result of getFeeLevel.
 const noFeeLevel = math.MaxUint64
 
 func newQueueSummary(queue *senderQueue) queueSummary {
-	return queueSummary{queue: queue, expiry: math.MaxUint64, waitingSince: Head{math.MaxUint64, math.MaxUint64}, feeLevel: noFeeLevel}
+	return queueSummary{queue: queue, keyPrefix: queue.keyPrefix, expiry: math.MaxUint64, waitingSince: Head{math.MaxUint64, math.MaxUint64}, feeLevel: noFeeLevel}
 }
 
 // includeEntry lowers the summary's bounds to those of entry.
@@ -129,8 +132,9 @@ func (p *Pool) getRecipientCounter(address protocol.Address) *int32 {
 	return &p.recipientCounts[binary.LittleEndian.Uint64(address[:])&uint64(len(p.recipientCounts)-1)]
 }
 
-func (p *Pool) addQueue(address protocol.Address, account trie.Slot) *senderQueue {
-	queue := &senderQueue{address: address, account: account, executable: newRun(account), summaryIndex: len(p.summaries)}
+// addQueue adds an empty queue for the sender of entry.
+func (p *Pool) addQueue(entry *Entry, account trie.Slot) *senderQueue {
+	queue := &senderQueue{address: entry.Sender, keyPrefix: entry.senderPrefix, account: account, executable: newRun(account), summaryIndex: len(p.summaries)}
 	queue.entries, p.summaries = queue.inlineEntry[:0], append(p.summaries, newQueueSummary(queue))
 	p.senders.addValue(queue)
 	return queue

@@ -1,11 +1,12 @@
 package mempool
 
 import (
-	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
+	"github.com/sitarapay/bucketchain/internal/platform/prefetch"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
@@ -39,18 +40,17 @@ func (p *Pool) Select(parent Accounts, number uint64, limit int, listed []protoc
 		sender := listed[i].Sender.Address()
 		listedBySender[sender] = append(listedBySender[sender], &listed[i])
 	}
-	senders, queues := p.copyQueues()
-	accounts, dependents, count := parent.GetAccounts(senders), make([]*dependentQueue, len(queues)), 0
-	parallel.RunEach(len(queues), hashChunkSize, func(i int) {
-		queues[i], dependents[i] = rankCandidates(queues[i], accounts[i], number, listedBySender[senders[i]])
-	})
-	for _, queue := range queues {
-		count += len(queue)
+	ranges := p.copyQueues()
+	parallel.RunEach(len(ranges), 1, func(i int) { ranges[i].rankQueues(parent, number, listedBySender) })
+	count := 0
+	var dependents []*dependentQueue
+	for i := range ranges {
+		count, dependents = count+ranges[i].count, append(dependents, ranges[i].dependents...)
 	}
 	if count > limit {
-		limitSelection(queues, count, limit)
+		limitSelection(ranges, count, limit)
 	}
-	entries, uncovered := orderSelection(senders, queues, min(count, limit))
+	entries, uncovered := splitSelection(ranges, min(count, limit))
 	// A listed transfer's fee can empty its sponsor, whose own transfers would then fund nobody.
 	if count < limit && !slices.ContainsFunc(listed, func(transfer protocol.Transfer) bool { return transfer.Kind() == protocol.KindSponsored }) {
 		entries = appendDependents(entries, dependents, number, limit-count)
@@ -68,24 +68,88 @@ func (p *Pool) Select(parent Accounts, number uint64, limit int, listed []protoc
 	return entries
 }
 
-// copyQueues returns the senders that have an executable transfer or wait for funds, and for each all of its transfers.
-func (p *Pool) copyQueues() (senders []protocol.Address, queues [][]candidate) {
+// senderRange holds a copy of the queues whose senders' trie keys share their first bits. Senders are sorted by that
+// key, so that those of a bucket share most of their proofs (journal/mempool.md).
+type senderRange struct {
+	senders []protocol.Address
+	queues  [][]candidate
+	// rankQueues sets count, the sum of the queues' lengths, and dependents.
+	count      int
+	dependents []*dependentQueue
+}
+
+// copyQueues copies the queues that have an executable transfer or wait for funds.
+func (p *Pool) copyQueues() []senderRange {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	count := p.byID.count - p.waitingCount + p.unfundedCount
-	senderCount, candidates := min(count, len(p.summaries)), make([]candidate, 0, count)
-	senders, queues = make([]protocol.Address, 0, senderCount), make([][]candidate, 0, senderCount)
+	rangeBits := bits.Len(uint(len(p.summaries) / hashChunkSize))
+	orders := make([][]uint64, 1<<rangeBits) // a key prefix, then an index in summaries
+	for i := range orders {
+		orders[i] = make([]uint64, 0, len(p.summaries)>>rangeBits*9/8)
+	}
 	for i := range p.summaries {
-		if p.summaries[i].feeLevel == noFeeLevel && p.summaries[i].queue.unfundedCount == 0 {
-			continue
+		if summary := &p.summaries[i]; summary.feeLevel != noFeeLevel || summary.queue.unfundedCount > 0 {
+			order := &orders[summary.keyPrefix>>(32-rangeBits)]
+			*order = append(*order, uint64(summary.keyPrefix)<<32|uint64(i))
 		}
-		queue, start := p.summaries[i].queue, len(candidates)
+	}
+	ranges := make([]senderRange, len(orders))
+	parallel.RunEach(len(orders), 1, func(i int) { ranges[i] = p.copyRange(orders[i]) })
+	return ranges
+}
+
+func (p *Pool) copyRange(order []uint64) senderRange {
+	for _, value := range order {
+		prefetch.Load(&p.summaries[uint32(value)].queue)
+	}
+	slices.Sort(order)
+	sources, count := make([]*senderQueue, len(order)), 0
+	for i, value := range order {
+		sources[i] = p.summaries[uint32(value)].queue
+		prefetch.Load(sources[i])
+	}
+	for _, queue := range sources {
+		count += len(queue.entries)
+		prefetch.Load(&queue.entries[0])
+	}
+	r, candidates := senderRange{senders: make([]protocol.Address, len(order)), queues: make([][]candidate, len(order))}, make([]candidate, 0, count)
+	for i, queue := range sources {
+		start := len(candidates)
 		for j := range queue.entries {
 			candidates = append(candidates, candidate{entry: queue.entries[j].Entry, sequence: queue.entries[j].sequence})
 		}
-		senders, queues = append(senders, queue.address), append(queues, candidates[start:])
+		r.senders[i], r.queues[i] = queue.address, candidates[start:]
 	}
-	return senders, queues
+	return r
+}
+
+// rankQueues applies rankCandidates to each queue.
+func (r *senderRange) rankQueues(parent Accounts, number uint64, listedBySender map[protocol.Address][]*protocol.Transfer) {
+	accounts := parent.GetAccounts(r.senders)
+	for _, queue := range r.queues {
+		for i := range queue {
+			prefetch.Load(&queue[i].entry.Transfer.Amount)
+			prefetch.Load(&queue[i].entry.Transfer.Expiry)
+		}
+	}
+	for i := range r.queues {
+		var dependent *dependentQueue
+		if r.queues[i], dependent = rankCandidates(r.queues[i], accounts[i], number, listedBySender[r.senders[i]]); dependent != nil {
+			r.dependents = append(r.dependents, dependent)
+		}
+		r.count += len(r.queues[i])
+	}
+}
+
+// visitCandidates visits the ranked candidates in the order of their senders' keys and their nonces.
+func visitCandidates(ranges []senderRange, visit func(*candidate)) {
+	for i := range ranges {
+		for _, queue := range ranges[i].queues {
+			for j := range queue {
+				visit(&queue[j])
+			}
+		}
+	}
 }
 
 // rankCandidates returns the part of one sender's queue that block number can execute after that sender's listed transfers,
@@ -117,7 +181,7 @@ func rankCandidates(queue []candidate, account trie.Slot, number uint64, listed 
 }
 
 // limitSelection leaves limit of the count candidates selected.
-func limitSelection(queues [][]candidate, count, limit int) {
+func limitSelection(ranges []senderRange, count, limit int) {
 	tied, keys := make([]*candidate, 0, count), make([]uint64, count)
 	getSequence := func(c *candidate) uint64 { return c.sequence }
 	// selectBest selects the quota lowest of tied by the first key, with ties broken by the later keys and then by index.
@@ -140,57 +204,44 @@ func limitSelection(queues [][]candidate, count, limit int) {
 			c.isSelected = true
 		}
 	}
-	for _, queue := range queues {
-		for i := range queue {
-			queue[i].isSelected, tied = false, append(tied, &queue[i])
-		}
-	}
+	visitCandidates(ranges, func(c *candidate) { c.isSelected, tied = false, append(tied, c) })
 	oldestCount := limit / 4
 	selectBest(slices.Clone(tied), oldestCount, getSequence)
 	selectBest(slices.DeleteFunc(tied, func(c *candidate) bool { return c.isSelected }), limit-oldestCount,
 		func(c *candidate) uint64 { return math.MaxUint64 - c.fee }, func(c *candidate) uint64 { return uint64(c.rank-1) / uint64(1+limit/16) }, getSequence)
 }
 
-// findCutoff returns the lowest key that at least count keys do not exceed. Bisection is several times faster than a sort.
+// findCutoff returns the lowest key that at least count keys do not exceed. Each pass narrows its range by a histogram.
 func findCutoff(keys []uint64, count int) uint64 {
+	const binBits = 11
 	low, high := slices.Min(keys), slices.Max(keys)
 	for low < high {
-		middle, lowerCount := low+(high-low)/2, 0
+		var binCounts [1 << binBits]int32
+		shift := max(bits.Len64(high-low)-binBits, 0)
 		for _, key := range keys {
-			if key <= middle {
-				lowerCount++
+			if key-low <= high-low {
+				binCounts[(key-low)>>shift]++
 			}
 		}
-		if lowerCount >= count {
-			high = middle
-		} else {
-			low = middle + 1
+		bin := 0
+		for ; int(binCounts[bin]) < count; bin++ {
+			count -= int(binCounts[bin])
 		}
+		low += uint64(bin) << shift
+		high = low + min(high-low, 1<<shift-1)
 	}
 	return low
 }
 
-// orderSelection splits the count selected candidates. The covered ones are sorted by their sender's trie key, so that
-// the senders of a bucket share most of their proofs (journal/mempool.md).
-func orderSelection(senders []protocol.Address, queues [][]candidate, count int) (entries []*Entry, uncovered []*candidate) {
-	order := make([]uint64, len(queues)) // a key prefix, then an index in queues
-	parallel.RunEach(len(queues), hashChunkSize, func(i int) {
-		key := senders[i].TrieKey()
-		order[i] = uint64(binary.BigEndian.Uint32(key[:]))<<32 | uint64(i)
-	})
-	order = slices.DeleteFunc(order, func(value uint64) bool {
-		return len(queues[uint32(value)]) == 0 || !queues[uint32(value)][0].isSelected
-	})
-	slices.Sort(order)
+// splitSelection splits the count selected candidates by whether they are covered.
+func splitSelection(ranges []senderRange, count int) (entries []*Entry, uncovered []*candidate) {
 	entries = make([]*Entry, 0, count)
-	for _, value := range order {
-		for i := range queues[uint32(value)] {
-			if c := &queues[uint32(value)][i]; c.isSelected && c.isCovered {
-				entries = append(entries, c.entry)
-			} else if c.isSelected {
-				uncovered = append(uncovered, c)
-			}
+	visitCandidates(ranges, func(c *candidate) {
+		if c.isSelected && c.isCovered {
+			entries = append(entries, c.entry)
+		} else if c.isSelected {
+			uncovered = append(uncovered, c)
 		}
-	}
+	})
 	return entries, uncovered
 }
