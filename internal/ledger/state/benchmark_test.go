@@ -25,7 +25,7 @@ func runWorkloads(b *testing.B, run func(b *testing.B, s *State, load *workload,
 	for _, isSkewed := range []bool{true, false} {
 		b.Run(fmt.Sprintf("skewed=%v", isSkewed), func(b *testing.B) {
 			s, load := buildLargeState(), newWorkload(*accountCount, isSkewed)
-			for _, count := range []int{50, 100, 500, 5000, 50_000} {
+			for _, count := range []int{50, 100, 500, 5000, 50_000, 200_000} {
 				b.Run(fmt.Sprintf("transfers=%d", count), func(b *testing.B) { run(b, s, load, count) })
 			}
 		})

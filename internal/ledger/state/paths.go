@@ -49,7 +49,6 @@ func (p *paths) load(r *reader, root nodeRef, depth int, l *pathLoader) {
 	clear(p.slots)
 	l.refs, l.ranges = append(l.refs[:0], root), append(l.ranges[:0], keyRange{end: int32(len(p.keys))})
 	for ; len(l.refs) > 0; depth++ {
-		r.prefetch(l.refs)
 		nextLevel := len(p.nodes) + len(l.refs)
 		l.nextRefs, l.nextRanges = l.nextRefs[:0], l.nextRanges[:0]
 		for i, ref := range l.refs {
@@ -61,7 +60,10 @@ func (p *paths) load(r *reader, root nodeRef, depth int, l *pathLoader) {
 				if covered.start < covered.end {
 					split := covered.start + int32(trie.SplitKeys(p.keys[covered.start:covered.end], depth))
 					node.firstChild = int32(nextLevel + len(l.nextRefs))
-					l.nextRefs = append(l.nextRefs, r.getChild(ref, 0), r.getChild(ref, 1))
+					left, right := r.getChild(ref, 0), r.getChild(ref, 1)
+					r.prefetchNode(left)
+					r.prefetchNode(right)
+					l.nextRefs = append(l.nextRefs, left, right)
 					l.nextRanges = append(l.nextRanges, keyRange{covered.start, split}, keyRange{split, covered.end})
 				}
 			} else if ref.id.isLeaf() {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
+	"github.com/sitarapay/bucketchain/internal/platform/prefetch"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
@@ -100,21 +101,13 @@ func (r *reader) resolveLocation(layer uint16, stored location) location {
 	return location{stored.layer + layer - 1, stored.patch, stored.index}
 }
 
-// prefetch reads both ends of each node in a loop short enough for the cache misses to overlap. A dependent miss costs
-// 20 times as much (see journal/state-trie.md). The result and the directive keep the compiler from removing the reads.
-//
-//go:noinline
-func (r *reader) prefetch(refs []nodeRef) (sum uint64) {
-	for _, ref := range refs {
-		if ref.id.isBranch() {
-			node := r.getBranch(ref)
-			sum += uint64(node.hash[0]) + uint64(node.accountCount)
-		} else if ref.id.isLeaf() {
-			leaf := r.getLeaf(ref)
-			sum += uint64(leaf.Key[0]) + leaf.Nonce
-		}
+// prefetchNode starts to load a node. A dependent cache miss costs 20 times as much (see journal/state-trie.md).
+func (r *reader) prefetchNode(ref nodeRef) {
+	if ref.id.isBranch() {
+		prefetch.Load(r.getBranch(ref))
+	} else if ref.id.isLeaf() {
+		prefetch.Load(r.getLeaf(ref))
 	}
-	return sum
 }
 
 // lookupWidth is the number of keys that findSlots advances together, so that their cache misses overlap.
@@ -135,9 +128,9 @@ func (r *reader) findSlots(keys []trie.Key, slots []trie.Slot) {
 			for i, ref := range refs {
 				if ref.id.isBranch() {
 					refs[i], active = r.getChild(ref, keys[i].GetBit(depth)), true
+					r.prefetchNode(refs[i])
 				}
 			}
-			r.prefetch(refs)
 		}
 		for i, ref := range refs {
 			if ref.id.isLeaf() && r.getLeaf(ref).Key == keys[i] {
