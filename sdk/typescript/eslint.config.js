@@ -1,6 +1,7 @@
 import js from '@eslint/js';
 import { defineConfig } from 'eslint/config';
 import typescript from 'typescript-eslint';
+import noCycle from './eslint-no-cycle.js';
 
 export default defineConfig(
   { ignores: ['dist'] },
@@ -19,7 +20,9 @@ export default defineConfig(
   },
   {
     files: ['src/**'],
+    plugins: { local: { rules: { 'no-cycle': noCycle } } },
     rules: {
+      'local/no-cycle': 'error',
       'no-restricted-globals': ['error', ...['Buffer', 'process', 'TextDecoder', 'TextEncoder', 'URL', 'atob', 'btoa', 'structuredClone', 'window', 'document'].map((name) => ({ name, message: 'React Native, browsers or Node.js lack it.' }))],
     },
   },

@@ -2,8 +2,9 @@
 export { decodeBase64, decodeText, encodeBase64, type Hex } from './bytes.ts';
 export { BucketchainError, type ErrorCode } from './errors.ts';
 
+export type { NetworkState } from './client/chain-reader.ts';
 export type { HistoryPage } from './client/history.ts';
-export { LightClient, type ClientOptions, type ExpectedPayment, type NetworkState } from './client/light-client.ts';
+export { LightClient, type ClientOptions, type ExpectedPayment } from './client/light-client.ts';
 export { OldTimestampError } from './client/liveness.ts';
 export type { StatementOptions } from './client/statements.ts';
 export type { WatchOptions } from './client/watch.ts';

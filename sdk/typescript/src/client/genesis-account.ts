@@ -6,9 +6,9 @@ import { hashHeader } from '../protocol/hashes.ts';
 import { getCheckpoint, type AccountCheckpoint } from '../protocol/statement.ts';
 import { Certificate } from '../protocol/structures.ts';
 import { verifyAccountAnswer } from './answers.ts';
+import type { ChainReader } from './chain-reader.ts';
 import { isEndpointFault } from './endpoint.ts';
 import { retryRequest } from './history.ts';
-import type { LightClient } from './light-client.ts';
 
 /** Returns a time that no transfer of a predecessor follows. The genesis's own timestamp may precede the predecessor's last one, if the clocks of that chain were ahead. */
 function getGenesisTimestampMs({ spec, predecessorCertificate }: Chain): bigint {
@@ -22,10 +22,10 @@ function getGenesisTimestampMs({ spec, predecessorCertificate }: Chain): bigint 
 }
 
 /** Returns an empty account at number 0. That is a safe guess for the genesis state, since a replay from a wrong state fails. */
-export const createEmptyCheckpoint = ({ chain }: LightClient, address: Address): AccountCheckpoint => ({ chainId: chain.id, address, number: 0n, timestampMs: chain.spec.timestampMs, balance: 0n, nonce: 0n });
+export const createEmptyCheckpoint = ({ chain }: ChainReader, address: Address): AccountCheckpoint => ({ chainId: chain.id, address, number: 0n, timestampMs: chain.spec.timestampMs, balance: 0n, nonce: 0n });
 
 /** Returns the state of `address` at number 0, which a successor has from its predecessor, or undefined if no endpoint proves it. */
-export async function requestGenesisCheckpoint(client: LightClient, address: Address, signal?: AbortSignal): Promise<AccountCheckpoint | undefined> {
+export async function requestGenesisCheckpoint(client: ChainReader, address: Address, signal?: AbortSignal): Promise<AccountCheckpoint | undefined> {
   try {
     return await client.requestAny([client.producers], async (endpoint, options) => {
       // A gateway forwards only a few of these requests at a time.

@@ -1,8 +1,8 @@
 import type { Hex } from '../bytes.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import { verifyTransactionAnswer } from './answers.ts';
+import type { ChainReader } from './chain-reader.ts';
 import { EndpointError, type Endpoint } from './endpoint.ts';
-import type { LightClient } from './light-client.ts';
 
 interface SearchOptions {
   signal: AbortSignal | undefined;
@@ -12,7 +12,7 @@ interface SearchOptions {
 }
 
 /** Implements `LightClient.getReceipt`. */
-export function searchReceipt(client: LightClient, id: Hex, { undecidedProducers, ...options }: SearchOptions): Promise<VerifiedReceipt | undefined> {
+export function searchReceipt(client: ChainReader, id: Hex, { undecidedProducers, ...options }: SearchOptions): Promise<VerifiedReceipt | undefined> {
   let receipt: VerifiedReceipt | undefined;
   // Any producer may be the only archive, so each is its own pool.
   return client.requestAny([...client.producers.map((producer) => [producer]), client.checkers], async (endpoint, requestOptions) => {

@@ -1,5 +1,5 @@
 import { Certificate } from '../protocol/structures.ts';
-import type { LightClient } from './light-client.ts';
+import type { ChainReader } from './chain-reader.ts';
 import { StoredValue } from './storage.ts';
 import { areConflicting } from './verifier.ts';
 
@@ -7,7 +7,7 @@ import { areConflicting } from './verifier.ts';
 const WINDOW_SIZE = 64n;
 
 /** Stores a verified receipt's certificate, or throws the ConflictError if a stored one of its number or a neighboring one conflicts with it. */
-export function compareWithEarlierReceipts({ storage, storagePrefix, verifier }: LightClient, certificate: Certificate): Promise<void> {
+export function compareWithEarlierReceipts({ storage, storagePrefix, verifier }: ChainReader, certificate: Certificate): Promise<void> {
   const { header } = certificate;
   const getSlot = (number: bigint) => new StoredValue(storage, `${storagePrefix}certificate/${(number + WINDOW_SIZE) % WINDOW_SIZE}`, Certificate);
   // One lock covers all slots.

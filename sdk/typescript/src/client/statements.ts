@@ -4,10 +4,10 @@ import { list } from '../protocol/codec.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import { AccountCheckpoint, getCheckpoint, haveEqualState, isBeforeRange, isEmptyAccount, isOpenAfter, replayReceipts, type Statement, type StatementRange } from '../protocol/statement.ts';
 import { decodeTransactionList, verifyAccountAnswer, verifyReceipt } from './answers.ts';
+import type { ChainReader } from './chain-reader.ts';
 import { getArrayField, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
 import { createEmptyCheckpoint, requestGenesisCheckpoint } from './genesis-account.ts';
 import { getPosition, MAX_HISTORY_PAGE_LENGTH, PAGE_REQUEST_OPTIONS, readNextCursor, retryLaterPage } from './history.ts';
-import type { LightClient } from './light-client.ts';
 import { StoredValue } from './storage.ts';
 import { sleep, startStopwatch } from './timers.ts';
 import { undoReceipts, type BacklogPart } from './watch-backlog.ts';
@@ -50,7 +50,7 @@ const requestLaterPage = (endpoint: Endpoint, start: AccountCheckpoint, cursor: 
  * Verifies the page `json` and the later ones, and passes each receipt to `onReceipt` with the cursor of its page, unless that is the first.
  * Each page but the last must be full, and positions must fall, so the account's true history bounds the work.
  */
-async function readPages({ verifier }: LightClient, endpoint: Endpoint, start: AccountCheckpoint, json: unknown, options: RequestOptions, onReceipt: (receipt: VerifiedReceipt, cursor?: string) => void): Promise<void> {
+async function readPages({ verifier }: ChainReader, endpoint: Endpoint, start: AccountCheckpoint, json: unknown, options: RequestOptions, onReceipt: (receipt: VerifiedReceipt, cursor?: string) => void): Promise<void> {
   for (let lastPosition = 1n << 128n, cursor: string | undefined; ; ) {
     const page = decodeTransactionList(json, MAX_HISTORY_PAGE_LENGTH + 1);
     for (const unverified of page) {
@@ -66,7 +66,7 @@ async function readPages({ verifier }: LightClient, endpoint: Endpoint, start: A
 }
 
 /** Replays the transfers that one endpoint serves after `start`. */
-export async function readStatement(client: LightClient, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, partSize = Infinity, ...options }: StatementRequest): Promise<ServedStatement> {
+export async function readStatement(client: ChainReader, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, partSize = Infinity, ...options }: StatementRequest): Promise<ServedStatement> {
   const path = formatHistoryPath(start);
   const json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, ...PAGE_REQUEST_OPTIONS, extraTimeoutMs: waitMs });
   const getElapsedMs = startStopwatch();
@@ -89,7 +89,7 @@ export async function readStatement(client: LightClient, endpoint: Endpoint, sta
 }
 
 /** Replays the transfers from `start` to the end of `part`. */
-export async function readPartStatement(client: LightClient, start: AccountCheckpoint, { endpoint, cursor, end }: BacklogPart, signal?: AbortSignal): Promise<Statement> {
+export async function readPartStatement(client: ChainReader, start: AccountCheckpoint, { endpoint, cursor, end }: BacklogPart, signal?: AbortSignal): Promise<Statement> {
   const receipts: VerifiedReceipt[] = [];
   await readPages(client, endpoint, start, await requestLaterPage(endpoint, start, cursor, { signal }), { signal }, (receipt) => {
     if (receipt.block.header.number <= end.number) receipts.push(receipt);
@@ -98,7 +98,7 @@ export async function readPartStatement(client: LightClient, start: AccountCheck
 }
 
 /** Returns the first complete statement whose head satisfies `isSufficient`, or else the best one. */
-export function requestStatement(client: LightClient, start: AccountCheckpoint, request: StatementRequest, isSufficient: (head: BlockTime) => boolean): Promise<ServedStatement> {
+export function requestStatement(client: ChainReader, start: AccountCheckpoint, request: StatementRequest, isSufficient: (head: BlockTime) => boolean): Promise<ServedStatement> {
   let best: ServedStatement | undefined;
   const getScore = ({ isComplete, entries, end }: Statement) => (BigInt(entries.length) << 65n) | (BigInt(isComplete) << 64n) | end.number;
   return client.requestUntilFresh([client.producers], async (endpoint, options) => {
@@ -107,10 +107,10 @@ export function requestStatement(client: LightClient, start: AccountCheckpoint, 
   }, { isSufficient: ({ statement, head }) => (statement.isComplete || statement.isRangeOpen) && isSufficient(head), hedgeTimer: client.historyTimer, needsEveryEndpoint: true, signal: request.signal });
 }
 
-export const isSuccessor = ({ chain }: LightClient): boolean => /[^0]/.test(chain.spec.predecessorChainId);
+export const isSuccessor = ({ chain }: ChainReader): boolean => /[^0]/.test(chain.spec.predecessorChainId);
 
 /** Moves a predecessor's checkpoint to the genesis. Any transfer in between then fails the replay. */
-export async function rebaseCheckpoint({ chain, lineage }: LightClient, address: Address, checkpoint: AccountCheckpoint): Promise<AccountCheckpoint> {
+export async function rebaseCheckpoint({ chain, lineage }: ChainReader, address: Address, checkpoint: AccountCheckpoint): Promise<AccountCheckpoint> {
   const hasNumbers = [checkpoint.number, checkpoint.balance, checkpoint.nonce].every((value) => typeof value === 'bigint');
   requireCondition(checkpoint.address === address && hasNumbers, 'invalid_argument', `start must be a checkpoint of ${address}, with bigint fields`);
   await lineage.requireAncestor(chain, checkpoint.chainId);
@@ -118,7 +118,7 @@ export async function rebaseCheckpoint({ chain, lineage }: LightClient, address:
 }
 
 /** Returns the account's stored checkpoints, oldest first. A full list loses the one of its older half that is nearest to its predecessor, but not the last before `range`. */
-function saveCheckpoint({ storage, storagePrefix }: LightClient, latest: AccountCheckpoint, range: StatementRange): Promise<AccountCheckpoint[]> {
+function saveCheckpoint({ storage, storagePrefix }: ChainReader, latest: AccountCheckpoint, range: StatementRange): Promise<AccountCheckpoint[]> {
   const stored = new StoredValue(storage, `${storagePrefix}checkpoints/${convertAddressToHex(latest.address)}`, list(AccountCheckpoint, MAX_CHECKPOINT_COUNT));
   return stored.runExclusive(async () => {
     const older = (await stored.read()) ?? [];
@@ -133,7 +133,7 @@ function saveCheckpoint({ storage, storagePrefix }: LightClient, latest: Account
 }
 
 /** Returns the last of `checkpoints` that precedes the range, or else the account's state at the genesis. */
-async function selectStart(client: LightClient, address: Address, checkpoints: AccountCheckpoint[], options: StatementOptions): Promise<AccountCheckpoint> {
+async function selectStart(client: ChainReader, address: Address, checkpoints: AccountCheckpoint[], options: StatementOptions): Promise<AccountCheckpoint> {
   const atGenesis: AccountCheckpoint[] = [];
   let start: AccountCheckpoint | undefined;
   for (const known of checkpoints) {
@@ -151,7 +151,7 @@ async function selectStart(client: LightClient, address: Address, checkpoints: A
 }
 
 /** Implements `LightClient.getStatement`. */
-export async function getStatement(client: LightClient, address: Address, { start: supplied, ...options }: StatementOptions): Promise<Statement> {
+export async function getStatement(client: ChainReader, address: Address, { start: supplied, ...options }: StatementOptions): Promise<Statement> {
   for (const name of ['fromTimeMs', 'toTimeMs', 'fromNumber', 'toNumber'] as const) {
     const value = options[name] ?? 0;
     requireCondition(typeof value === 'bigint' || Number.isFinite(value), 'invalid_argument', `${name} must be a finite number, got ${value}`);

@@ -8,7 +8,8 @@ import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import { applyReceipts, type AccountCheckpoint, type Statement } from '../protocol/statement.ts';
 import { Block } from '../protocol/structures.ts';
-import type { LightClient } from './light-client.ts';
+import type { ChainReader } from './chain-reader.ts';
+import { searchReceipt } from './receipt-search.ts';
 
 /** The most blocks of one update, and so the most that a restart repeats. */
 const SCAN_BLOCK_COUNT = 64n;
@@ -29,7 +30,7 @@ export function planBlockScan({ start, entries }: Statement): BlockScan {
 }
 
 /** Returns the body of the block with `hash`. `descendant` supplies only the bucket count. */
-export function requestBlockBody(client: LightClient, number: bigint, hash: Hex, descendant: FinalBlock, signal?: AbortSignal): Promise<Block> {
+export function requestBlockBody(client: ChainReader, number: bigint, hash: Hex, descendant: FinalBlock, signal?: AbortSignal): Promise<Block> {
   return client.requestAny([client.producers], async (endpoint, options) => {
     const body = decode(Block, await endpoint.requestBytes(`/v1/blocks/${number}?format=binary`, { ...options, ...BLOCK_REQUEST_OPTIONS }));
     verifyBlockBody(client.chain, { ...descendant, header: body.header, hash }, body);
@@ -38,7 +39,7 @@ export function requestBlockBody(client: LightClient, number: bigint, hash: Hex,
 }
 
 /** Returns the account's transfers in the next blocks of `scan`. The certificate of the last authenticates the others through their parent hashes. */
-export async function readBlockStatement(client: LightClient, start: AccountCheckpoint, scan: BlockScan, signal?: AbortSignal): Promise<Statement> {
+export async function readBlockStatement(client: ChainReader, start: AccountCheckpoint, scan: BlockScan, signal?: AbortSignal): Promise<Statement> {
   const lastNumber = start.number + SCAN_BLOCK_COUNT < scan.lastNumber ? start.number + SCAN_BLOCK_COUNT : scan.lastNumber;
   if (scan.run?.startNumber !== start.number) {
     const last = await client.getBlock(lastNumber, signal);
@@ -51,7 +52,7 @@ export async function readBlockStatement(client: LightClient, start: AccountChec
     for (const { transfer, result } of transactions) {
       if (result === 'skipped' || (transfer.recipient !== start.address && deriveAddress(transfer.senderKey) !== start.address)) continue;
       const id = computeTransferId(client.chain.id, transfer);
-      const receipt = scan.known.get(id) ?? (await client.getReceipt(id, signal, true));
+      const receipt = scan.known.get(id) ?? (await searchReceipt(client, id, { signal, needsEveryEndpoint: true }));
       requireCondition(receipt && receipt.result !== 'skipped', 'unexplained_balance', `no endpoint proves transfer ${id} of number ${run.number}`);
       receipts.push(receipt);
     }

@@ -6,9 +6,9 @@ import { deriveAddress } from '../protocol/hashes.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
 import { AccountCheckpoint, getCheckpoint, isEmptyAccount } from '../protocol/statement.ts';
 import { readAccount } from './answers.ts';
+import type { ChainReader } from './chain-reader.ts';
 import { isEndpointFault } from './endpoint.ts';
 import { createEmptyCheckpoint, requestGenesisCheckpoint } from './genesis-account.ts';
-import type { LightClient } from './light-client.ts';
 import { isSuccessor, requestStatement } from './statements.ts';
 import { StoredValue } from './storage.ts';
 import { DEFAULT_UPDATE_SIZE, undoTransfers } from './watch-backlog.ts';
@@ -20,13 +20,13 @@ const MAX_START_DELAY_MS = 2000;
 /** The first call of `watchPayments` on a storage that has no position yet. A later `attemptTimeMs` shows that an attempt has failed. */
 const PendingStart = struct({ callTimeMs: u64, attemptTimeMs: u64 });
 
-export const openPosition = (client: LightClient, address: Address, storage = client.storage): StoredValue<AccountCheckpoint> =>
+export const openPosition = (client: ChainReader, address: Address, storage = client.storage): StoredValue<AccountCheckpoint> =>
   new StoredValue(storage, `${client.storagePrefix}watch/${convertAddressToHex(address)}`, AccountCheckpoint);
 
-const openPendingStart = (client: LightClient, address: Address) => new StoredValue(client.storage, `${client.storagePrefix}watch-start/${convertAddressToHex(address)}`, PendingStart);
+const openPendingStart = (client: ChainReader, address: Address) => new StoredValue(client.storage, `${client.storagePrefix}watch-start/${convertAddressToHex(address)}`, PendingStart);
 
 /** Stores `position` unless another watch has stored one, and returns the stored one. */
-function storeFirstPosition(client: LightClient, position: AccountCheckpoint): Promise<AccountCheckpoint> {
+function storeFirstPosition(client: ChainReader, position: AccountCheckpoint): Promise<AccountCheckpoint> {
   const stored = openPosition(client, position.address);
   return stored.runExclusive(async () => {
     const earlier = await stored.read();
@@ -43,7 +43,7 @@ interface AccountAnswer {
 }
 
 /** Returns the newest state that an endpoint proves. */
-async function requestLatestAccount(client: LightClient, address: Address, signal?: AbortSignal): Promise<AccountAnswer> {
+async function requestLatestAccount(client: ChainReader, address: Address, signal?: AbortSignal): Promise<AccountAnswer> {
   await client.verifier.synchronize();
   const minNumber = client.latestHeader.number;
   let newest: AccountAnswer | undefined;
@@ -59,7 +59,7 @@ async function requestLatestAccount(client: LightClient, address: Address, signa
 }
 
 /** Implements `LightClient.startWatch`. */
-export async function startWatch(client: LightClient, address: Address, signal?: AbortSignal): Promise<AccountCheckpoint> {
+export async function startWatch(client: ChainReader, address: Address, signal?: AbortSignal): Promise<AccountCheckpoint> {
   return (await openPosition(client, address).read()) ?? storeFirstPosition(client, getCheckpoint((await requestLatestAccount(client, address, signal)).account));
 }
 
@@ -67,7 +67,7 @@ export async function startWatch(client: LightClient, address: Address, signal?:
  * Returns the state after the last block that was built before `callTimeMs`, or undefined if it cannot be derived. `account` arrived
  * `delayMs` after that time. It undoes the later blocks, which it reads whole, so that no endpoint can omit a transfer.
  */
-async function rewindToCall(client: LightClient, account: VerifiedAccount, callTimeMs: bigint, delayMs: number, signal?: AbortSignal): Promise<AccountCheckpoint | undefined> {
+async function rewindToCall(client: ChainReader, account: VerifiedAccount, callTimeMs: bigint, delayMs: number, signal?: AbortSignal): Promise<AccountCheckpoint | undefined> {
   const latest = getCheckpoint(account);
   const isClockAhead = account.isStale !== true && client.liveness.isOldAt(latest, Number(callTimeMs));
   // Without the device's clock, the later blocks must span `delayMs`: by their timestamps, and by their count at half of the interval.
@@ -90,7 +90,7 @@ async function rewindToCall(client: LightClient, account: VerifiedAccount, callT
  * Returns the state at `callTimeMs` if the first attempt gets the latest one in time. Otherwise only the genesis state is known to
  * precede `callTimeMs`. It is refused if a transfer lies between the two, which the app may have processed already.
  */
-async function requestFirstPosition(client: LightClient, address: Address, { callTimeMs, attemptTimeMs }: Decoded<typeof PendingStart>, signal?: AbortSignal): Promise<AccountCheckpoint> {
+async function requestFirstPosition(client: ChainReader, address: Address, { callTimeMs, attemptTimeMs }: Decoded<typeof PendingStart>, signal?: AbortSignal): Promise<AccountCheckpoint> {
   const { account, answerTimeMs } = await requestLatestAccount(client, address, signal);
   const [latest, delayMs] = [getCheckpoint(account), Math.ceil(Math.abs(answerTimeMs - Number(callTimeMs)))];
   if (isEmptyAccount(latest)) return latest;
@@ -116,7 +116,7 @@ async function requestFirstPosition(client: LightClient, address: Address, { cal
  * Starts a watch whose app may have handed out the address at `callTimeMs`. It stores the time of the storage's first such call
  * before any request, so that neither a restart nor another tab moves it.
  */
-export async function saveFirstPosition(client: LightClient, address: Address, callTimeMs: number, signal?: AbortSignal): Promise<void> {
+export async function saveFirstPosition(client: ChainReader, address: Address, callTimeMs: number, signal?: AbortSignal): Promise<void> {
   const [stored, pendingStart, timeMs] = [openPosition(client, address), openPendingStart(client, address), BigInt(Math.floor(callTimeMs))];
   const pending = await stored.runExclusive(async () => {
     if (await stored.read()) return undefined;

@@ -1,10 +1,10 @@
 import { BucketchainError, hasErrorCode, requireCondition } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
 import { haveEqualState, type AccountCheckpoint, type Statement } from '../protocol/statement.ts';
+import type { ChainReader } from './chain-reader.ts';
 import { EndpointError, isEndpointFault, type Endpoint } from './endpoint.ts';
 import { penalizeEndpoint } from './failover.ts';
 import { requestGenesisCheckpoint } from './genesis-account.ts';
-import type { LightClient } from './light-client.ts';
 import { isSuccessor, readPartStatement, readStatement, rebaseCheckpoint, requestStatement, type ServedStatement } from './statements.ts';
 import { MemoryStorage } from './storage.ts';
 import { Backoff } from './timers.ts';
@@ -37,7 +37,7 @@ export interface WatchOptions {
 const MIN_POLL_TIMEOUT_MS = 1000;
 
 /** Returns undefined, and penalizes the endpoint, for every answer that another endpoint may improve. */
-async function pollStatement(client: LightClient, endpoint: Endpoint, start: AccountCheckpoint, poll: { waitMs: number; partSize: number }, signal?: AbortSignal): Promise<ServedStatement | undefined> {
+async function pollStatement(client: ChainReader, endpoint: Endpoint, start: AccountCheckpoint, poll: { waitMs: number; partSize: number }, signal?: AbortSignal): Promise<ServedStatement | undefined> {
   const [startMs, { waitMs }] = [performance.now(), poll];
   try {
     const served = await readStatement(client, endpoint, start, { ...poll, signal });
@@ -54,7 +54,7 @@ async function pollStatement(client: LightClient, endpoint: Endpoint, start: Acc
 }
 
 /** Returns undefined, and penalizes the endpoint, unless it proves the transfers from `start` to the end of `part`. */
-async function readBacklogPart(client: LightClient, start: AccountCheckpoint, part: BacklogPart, signal?: AbortSignal): Promise<Statement | undefined> {
+async function readBacklogPart(client: ChainReader, start: AccountCheckpoint, part: BacklogPart, signal?: AbortSignal): Promise<Statement | undefined> {
   try {
     const statement = await readPartStatement(client, start, part, signal);
     if (statement.isComplete) return statement;
@@ -77,7 +77,7 @@ function explainGap(error: unknown): unknown {
 }
 
 /** Implements `LightClient.watchPayments`. Watches that share a stored position, as in several tabs, each get a part of the updates. */
-export async function watchPayments(client: LightClient, address: Address, options: WatchOptions): Promise<void> {
+export async function watchPayments(client: ChainReader, address: Address, options: WatchOptions): Promise<void> {
   const [{ start, allowGap, onUpdate, onError, pollTimeoutMs = 25_000, updateSize = DEFAULT_UPDATE_SIZE, signal }, callTimeMs] = [options, Date.now()];
   requireCondition(pollTimeoutMs >= 1 && pollTimeoutMs <= 30_000, 'invalid_argument', `pollTimeoutMs must be 1 to 30000, got ${pollTimeoutMs}`);
   requireCondition(updateSize >= 1, 'invalid_argument', `updateSize must be at least 1, got ${updateSize}`);
