@@ -7,8 +7,6 @@ package multihash
 import (
 	"encoding/binary"
 	"unsafe"
-
-	hashtree "github.com/pk910/hashtree-bindings"
 )
 
 const (
@@ -53,8 +51,5 @@ func hashNodes(parents, children [][32]byte) {
 			return
 		}
 	}
-	// The library selects its own kernel, such as SHA-NI, AVX2 or NEON, from the processor's features.
-	if err := hashtree.Hash(parents, children); err != nil {
-		panic(err) // Only mismatched slice lengths fail.
-	}
+	hashNodesSerially(parents, children)
 }
