@@ -7,7 +7,7 @@ import type { BenchmarkInput } from './measure.ts';
 
 /** Returns a generated network of 20,000 checkers and 100 buckets, with blocks of 5,000 transactions. */
 export function generateInput(receiptCount: number): BenchmarkInput {
-  const testChain = new TestChain({ checkerCount: 20_000, bucketCount: 100 });
+  const testChain = new TestChain({ checkerCount: 20_000, bucketCount: 100, hasProducer: true });
   const fields = { senderKey: getTestSigner(0).publicKey, recipient: getTestAddress(1), amount: 1n, fee: 0n, expiry: 1000n, memo: new Uint8Array(16), signature: new Uint8Array(64) };
   const transfers = Array.from({ length: 5000 }, (_, nonce) => ({ ...fields, nonce: BigInt(nonce) }));
   const block = testChain.buildBlock(testChain.genesisBlock, transfers);

@@ -15,6 +15,7 @@ export type ErrorCode =
   | 'stale'
   | 'unavailable'
   | 'wrong_chain'
+  | 'unknown_epoch'
   | 'conflict'
   | 'deadline_missed'
   | 'invalid_successor'

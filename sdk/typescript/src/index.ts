@@ -25,15 +25,17 @@ export { createBlstLibrary } from './bls/blst.ts';
 export type { Aggregate, BlsLibrary } from './bls/library.ts';
 export { nobleLibrary } from './bls/noble.ts';
 export { setBlsLibrary } from './protocol/bls.ts';
+export type { NativeVerifier } from './protocol/native-pool.ts';
 
 // Stateless verification, for values that an app obtains by itself.
 export { verifyBlockBody } from './protocol/block.ts';
 export { verifyCertificate, type BucketSigners, type FinalBlock } from './protocol/certificate.ts';
-export { verifyGenesis, type Chain } from './protocol/chain.ts';
+export { getEpoch, verifyGenesis, type Chain, type Epoch } from './protocol/chain.ts';
 export { decode, encode } from './protocol/codec.ts';
 export { sampleAuthors, sampleDraw } from './protocol/committees.ts';
+export { applyEpochProof } from './protocol/epoch-proof.ts';
 export { verifyEvidence, type VerifiedEvidence } from './protocol/evidence.ts';
 export { verifyFraudProof, verifyVoidCertificate, type VerifiedFraud } from './protocol/fraud.ts';
 export { verifyInclusionList, type VerifiedInclusionList } from './protocol/lists.ts';
 export type { VerifiedAccount, VerifiedReceipt } from './protocol/receipt.ts';
-export { Block, Certificate, Evidence, FraudProof, Header, InclusionList, Receipt, Transfer, VoidCertificate } from './protocol/structures.ts';
+export { Block, Certificate, EpochProof, Evidence, FraudProof, Header, InclusionList, Receipt, Transfer, VoidCertificate } from './protocol/structures.ts';

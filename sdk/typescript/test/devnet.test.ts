@@ -6,10 +6,12 @@ import { listEndpoints, penalizeEndpoint } from '../src/client/failover.ts';
 import { Block, createSigner, decode, generateSeed, getCheckpoint, MemoryStorage, verifyBlockBody, Wallet, type PaymentState, type Statement } from '../src/index.ts';
 import { Devnet, DEVNET_BALANCE, PACKAGE_DIRECTORY, runCommand } from './support/devnet.ts';
 import { buildRefusal } from './support/mock-network.ts';
+import { buildNativeVerifier } from './support/native.ts';
 import { forwardRequest, startServer } from './support/server.ts';
 import { getTestAddress, getTestSigner } from './support/test-chain.ts';
 import { refuseAccountReads } from './support/wallets.ts';
 
+const nativeVerifier = buildNativeVerifier();
 const devnet = new Devnet();
 before(() => devnet.start());
 after(() => devnet.stop());
@@ -81,6 +83,15 @@ test('a restored wallet that every producer refuses reads its nonce and pays thr
   const { transfer, receipt, deadline, detail } = await wallet.send({ ...REQUEST, idempotencyKey: 'new order', isNewKey: true }, { timeoutMs: 60_000, onUpdate: ({ state }) => states.push(state) });
   assert.deepEqual([...new Set(states)], ['pending', 'listed', 'final'], detail);
   assert.ok(transfer?.nonce === 1n && receipt && deadline !== undefined && receipt.block.header.number <= deadline);
+});
+
+test('the native verifier proves a payment, and an inclusion list when every producer refuses', async (context) => {
+  const [storage, censorUrl] = [new MemoryStorage(), await startServer(context, (path, body) => (body ? buildRefusal(429, 'overloaded') : forwardRequest(devnet.producerUrl, path, body)))];
+  const { receipt } = await new Wallet(await devnet.openClient({ storage, nativeVerifier }), getTestSigner(8)).send(REQUEST);
+  assert.deepEqual(receipt?.block.buckets, (await (await devnet.openClient()).verifyReceipt(receipt?.bytes ?? '')).block.buckets);
+  const censored = new Wallet(await devnet.openClient({ storage, nativeVerifier, producerUrls: [censorUrl] }), getTestSigner(8));
+  const { state, deadline } = await censored.send({ ...REQUEST, idempotencyKey: 'censored' }, { timeoutMs: 60_000 });
+  assert.deepEqual([state, typeof deadline], ['final', 'bigint']);
 });
 
 test('a transfer that no node receives expires provably', async (context) => {

@@ -56,7 +56,8 @@ for (const offsetMs of [-3_600_000, -25_000, 0, 3_600_000]) {
 test('blocks that became final at an unknown time are no sign of progress', (context) => {
   let nowMs = 0;
   context.mock.method(performance, 'now', () => nowMs);
-  const liveness = new Liveness(new TestChain().chain.parameters);
+  const { parameters } = new TestChain().chain;
+  const liveness = new Liveness(() => parameters);
   for (const [timeMs, number, expected] of [[0, 5n, undefined], [1000, 6n, 'live'], [60_000, 9n, undefined], [70_000, 9n, 'halted'], [71_000, 10n, 'live']] as const) {
     nowMs = timeMs;
     liveness.observeHead(number);

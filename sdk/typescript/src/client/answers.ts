@@ -1,22 +1,19 @@
 // Turns the JSON answers of endpoints into verified values. Only the encoded proofs are read: other fields are claims.
-import { decodeBase64, type Hex } from '../bytes.ts';
+import type { Hex } from '../bytes.ts';
 import { requireCondition, requireValid } from '../errors.ts';
 import { convertAddressToHex, type Address } from '../protocol/address.ts';
 import type { FinalBlock } from '../protocol/certificate.ts';
-import { decode, type Codec } from '../protocol/codec.ts';
 import { verifyAccountProof, verifyTransactionProof, type VerifiedAccount, type VerifiedReceipt } from '../protocol/receipt.ts';
 import { AccountProof, Certificate, Receipt, TransactionProof } from '../protocol/structures.ts';
-import { getArrayField, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
+import { decodeField, getArrayField, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
 import type { Verifier } from './verifier.ts';
 
-/** Decodes a base64 property of untrusted JSON. */
-export function decodeField<T>(codec: Codec<T>, json: unknown, name: string): T {
-  return decode(codec, decodeBase64(getField(json, name)));
-}
+export { decodeField };
 
 /** Verifies a decoded receipt. */
 export async function verifyReceipt(verifier: Verifier, { certificate, proof }: Receipt): Promise<VerifiedReceipt> {
-  return verifyTransactionProof(verifier.chain, await verifier.verifyCertificate(certificate), proof);
+  const block = await verifier.verifyCertificate(certificate);
+  return verifyTransactionProof(verifier.chain, block, proof);
 }
 
 /** Verifies the `certificate` property of an answer. */
@@ -43,7 +40,8 @@ export async function readAccount(verifier: Verifier, endpoint: Endpoint, addres
 export async function verifyAccountAnswer(verifier: Verifier, json: unknown, address: Address, minNumber: bigint): Promise<VerifiedAccount> {
   const proof = decodeField(AccountProof, json, 'proof');
   requireValid(proof.address === address, `the proof is of account ${proof.address}, expected ${address}`);
-  const account = verifyAccountProof(verifier.chain, await verifyCertificateAnswer(verifier, json), proof);
+  const block = await verifyCertificateAnswer(verifier, json);
+  const account = verifyAccountProof(verifier.chain, block, proof);
   requireMinNumber(account.number, minNumber);
   return account;
 }

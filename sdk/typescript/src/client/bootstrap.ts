@@ -1,9 +1,10 @@
 // From a pinned hash to a verifier: the genesis comes from the cache or an endpoint, and must extend what the storage has seen.
 import type { Hex } from '../bytes.ts';
 import { BucketchainError, hasErrorCode, requireCondition } from '../errors.ts';
-import { buildGenesisCertificate, verifyGenesis, type Chain } from '../protocol/chain.ts';
+import { buildGenesisCertificate } from '../protocol/chain.ts';
+import { EpochTracker } from './epoch-tracker.ts';
 import { requestWithFailover, type EndpointPool } from './failover.ts';
-import type { GenesisCache } from './genesis-cache.ts';
+import type { GenesisCache, OpenedGenesis } from './genesis-cache.ts';
 import type { Lineage } from './lineage.ts';
 import { StoredValue, type KeyValueStorage } from './storage.ts';
 import { HedgeTimer } from './timers.ts';
@@ -35,16 +36,16 @@ async function readCheckpoint({ genesisHash, storage, storagePrefix }: Bootstrap
   return checkpoint;
 }
 
-async function downloadChain(options: BootstrapOptions): Promise<{ chain: Chain; bytes: Uint8Array }> {
-  const { genesisHash, lineage, maxGenesisSize, pools } = options;
+async function downloadChain(options: BootstrapOptions): Promise<OpenedGenesis> {
+  const { genesisHash, cache, lineage, maxGenesisSize, pools } = options;
   const checkpoint = await readCheckpoint(options);
   // The pin does not cover the predecessor certificate, so a failed succession check may be one endpoint's lie.
   const download = await requestWithFailover(pools, async (endpoint, requestOptions) => {
     const bytes = await endpoint.requestBytes('/v1/genesis', { ...requestOptions, extraTimeoutMs: GENESIS_TIMEOUT_MS, maxDownloadMs: GENESIS_TIMEOUT_MS, maxSize: maxGenesisSize });
-    const chain = verifyGenesis(genesisHash, bytes);
+    const genesis = cache.openGenesis(genesisHash, bytes);
     try {
-      if (checkpoint) await lineage.verifyDescent(chain, checkpoint.latest.header);
-      return { chain, bytes };
+      if (checkpoint) await lineage.verifyDescent(genesis.chain, checkpoint.latest.header);
+      return genesis;
     } catch (error) {
       if (hasErrorCode(error, 'invalid_successor')) return error;
       throw error;
@@ -56,10 +57,10 @@ async function downloadChain(options: BootstrapOptions): Promise<{ chain: Chain;
 
 /** Returns a verifier of the pinned chain. It makes no request if the genesis is cached. */
 export async function bootstrapVerifier(options: BootstrapOptions): Promise<Verifier> {
-  const { genesisHash, storage, storagePrefix, cache, lineage, onConflict } = options;
+  const { genesisHash, storage, storagePrefix, cache, lineage, onConflict, pools } = options;
   const storedCheckpoint = createStoredCheckpoint(storage, storagePrefix);
   const cachedChain = await cache.loadChain(genesisHash);
-  const { chain, bytes } = cachedChain ? { chain: cachedChain, bytes: undefined } : await downloadChain(options);
+  const { chain, text } = cachedChain ? { chain: cachedChain, text: undefined } : await downloadChain(options);
   return storedCheckpoint.runExclusive(async () => {
     let checkpoint = await readCheckpoint(options);
     if (checkpoint?.latest.header.chainId !== genesisHash) {
@@ -67,7 +68,7 @@ export async function bootstrapVerifier(options: BootstrapOptions): Promise<Veri
       await storedCheckpoint.write((checkpoint = { latest: buildGenesisCertificate(chain), conflict: undefined }));
     }
     // This may evict the predecessor's genesis, which only the move above needs.
-    if (bytes) await cache.saveChain(chain, bytes);
-    return new Verifier(chain, createStoredCheckpoint(cache.createEvictingStorage(chain), storagePrefix), checkpoint, onConflict);
+    if (text !== undefined) await cache.saveChain({ chain, text });
+    return new Verifier(new EpochTracker(chain, cache.epochs, pools), createStoredCheckpoint(cache.createEvictingStorage(chain), storagePrefix), checkpoint, onConflict);
   });
 }

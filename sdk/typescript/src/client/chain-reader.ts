@@ -21,7 +21,6 @@ export type NetworkState = 'live' | 'halted' | 'unreachable' | 'wrong_chain';
 
 /** Reads blocks and accounts through untrusted endpoints. Receipts, statements and watches are built on it. */
 export class ChainReader {
-  readonly chain: Chain;
   readonly verifier: Verifier;
   readonly producers: EndpointPool;
   readonly checkers: EndpointPool;
@@ -34,17 +33,21 @@ export class ChainReader {
   readonly lineage: Lineage;
 
   protected constructor(verifier: Verifier, lineage: Lineage, producers: EndpointPool, checkers: EndpointPool, options: { storage: KeyValueStorage; storagePrefix: string; haltTimeoutMs?: number }) {
-    this.chain = verifier.chain;
     this.verifier = verifier;
     this.producers = producers;
     this.checkers = checkers;
     this.storage = options.storage;
     this.storagePrefix = options.storagePrefix;
-    this.liveness = new Liveness(this.chain.parameters, options.haltTimeoutMs);
+    this.liveness = new Liveness(() => this.chain.parameters, options.haltTimeoutMs);
     this.lineage = lineage;
     const { blockIntervalMs } = this.chain.parameters;
     this.answerTimer = new HedgeTimer(300, Math.min(Math.max(blockIntervalMs / 8, 50), 300));
     this.receiptTimer = new HedgeTimer(1.5 * blockIntervalMs + 300, 1.5 * blockIntervalMs);
+  }
+
+  /** The genesis and the epochs proved so far. Each new epoch replaces the value. */
+  get chain(): Chain {
+    return this.verifier.chain;
   }
 
   /** The final header with the highest number that this storage has seen. */

@@ -1,6 +1,7 @@
 // HTTP requests to untrusted nodes. Nothing here verifies an answer.
-import { concatBytes, decodeText } from '../bytes.ts';
+import { concatBytes, decodeBase64, decodeText } from '../bytes.ts';
 import { BucketchainError, describeError, hasErrorCode, requireCondition } from '../errors.ts';
+import { decode, type Codec } from '../protocol/codec.ts';
 import { parseEndpointUrl } from './endpoint-url.ts';
 import { createDeadline, sleepExtensibly, waitForAbort } from './timers.ts';
 
@@ -33,7 +34,7 @@ export class EndpointError extends BucketchainError {
 
 /** Reports whether `error` is one endpoint's fault, so that another endpoint may succeed. */
 export function isEndpointFault(error: unknown): error is BucketchainError {
-  return hasErrorCode(error, 'unavailable', 'invalid_encoding', 'invalid_proof', 'stale', 'wrong_chain', 'unexplained_balance');
+  return hasErrorCode(error, 'unavailable', 'invalid_encoding', 'invalid_proof', 'stale', 'wrong_chain', 'unknown_epoch', 'unexplained_balance');
 }
 
 /** Returns a property of untrusted JSON, or undefined. */
@@ -46,6 +47,11 @@ export function getArrayField(json: unknown, name: string, maxLength: number): u
   const value = getField(json, name);
   requireCondition(Array.isArray(value) && value.length <= maxLength, 'invalid_encoding', `${name} is not an array of at most ${maxLength} elements`);
   return value;
+}
+
+/** Decodes a base64 property of untrusted JSON. */
+export function decodeField<T>(codec: Codec<T>, json: unknown, name: string): T {
+  return decode(codec, decodeBase64(getField(json, name)));
 }
 
 function parseJson(bytes: Uint8Array): unknown {

@@ -6,6 +6,8 @@ import { createDeadline, sleepExtensibly, waitForAbort, type HedgeTimer } from '
 const MAX_ATTEMPT_COUNT = 8;
 /** How long a failure or an overdue answer keeps an endpoint behind the others. */
 const PENALTY_MS = 10_000;
+/** The same for a block of an epoch that no endpoint proves. The search for that proof delays a read by up to a timeout. */
+const UNKNOWN_EPOCH_PENALTY_MS = 600_000;
 
 /** The endpoints of one role. */
 export type EndpointPool = Endpoint[];
@@ -16,7 +18,7 @@ export function shuffleEndpoints(endpoints: Endpoint[]): EndpointPool {
 }
 
 export function penalizeEndpoint(endpoint: Endpoint): void {
-  endpoint.penaltyEndMs = performance.now() + PENALTY_MS;
+  endpoint.penaltyEndMs = Math.max(endpoint.penaltyEndMs, performance.now() + PENALTY_MS);
 }
 
 /** Returns the endpoints to try for one request, with the most recent failure last. */
@@ -74,6 +76,7 @@ export async function requestWithFailover<T>(pools: EndpointPool[], request: End
       results.last = { value: await request(endpoint, { signal: scope.signal, onAnswer, onDownload }) };
       if (isSufficient(results.last.value)) results.sufficient ??= results.last;
     } catch (error) {
+      if (hasErrorCode(error, 'unknown_epoch')) endpoint.penaltyEndMs = performance.now() + UNKNOWN_EPOCH_PENALTY_MS;
       if (isEndpointFault(error)) failures.push(error.message.startsWith(endpoint.url) ? error : new BucketchainError(error.code, `${endpoint.url}: ${error.message}`));
       else results.fatal ??= { error };
     }

@@ -2,6 +2,7 @@ import { requireValid } from '../errors.ts';
 import { convertAddressToHex, type Address } from '../protocol/address.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import type { Receipt, UnsignedTransfer } from '../protocol/structures.ts';
+import { involvesAccount } from '../protocol/transfer.ts';
 import { decodeTransactionList, verifyReceipt } from './answers.ts';
 import { EndpointError, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
 import { Backoff, sleep } from './timers.ts';
@@ -76,9 +77,9 @@ export async function readHistoryPage(verifier: Verifier, endpoint: Endpoint, ad
   // A listed transfer may be skipped in several blocks, but has at most one other result.
   for (const unverified of page.filter(({ proof }) => proof.result !== 'skipped' && isSelected(proof.transfer))) {
     const receipt = await verifyReceipt(verifier, unverified);
-    const { id, sender, transfer, block } = receipt;
+    const { id, transfer, block } = receipt;
     const previousNumber = receipts[receipts.length - 1]?.block.header.number ?? Infinity;
-    requireValid(sender === address || transfer.recipient === address, `transfer ${id} is neither from nor to ${address}`);
+    requireValid(involvesAccount(transfer, address), `transfer ${id} is neither from nor to ${address}`);
     requireValid(block.header.number <= previousNumber, 'the transactions are not newest first');
     requireValid(!receipts.some((other) => other.id === id), `transfer ${id} is repeated`);
     receipts.push(receipt);
@@ -87,8 +88,8 @@ export async function readHistoryPage(verifier: Verifier, endpoint: Endpoint, ad
   if (onLastPosition && nextCursor !== undefined) {
     const last = page[page.length - 1];
     requireValid(last, 'an empty page has a next_cursor');
-    const { id, sender, transfer } = await verifyReceipt(verifier, last);
-    requireValid(sender === address || transfer.recipient === address, `transfer ${id} is neither from nor to ${address}`);
+    const { id, transfer } = await verifyReceipt(verifier, last);
+    requireValid(involvesAccount(transfer, address), `transfer ${id} is neither from nor to ${address}`);
     onLastPosition(getPosition(last));
   }
   const numberField = getField(json, 'first_number');

@@ -3,6 +3,7 @@ import { convertFailure, requireCondition } from '../errors.ts';
 import { parseAddress, type Address } from '../protocol/address.ts';
 import { areMemosEqual, isPaymentOfKey } from '../protocol/canonical-text.ts';
 import { Reader } from '../protocol/codec.ts';
+import type { NativeVerifier } from '../protocol/native-pool.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import type { AccountCheckpoint, Statement } from '../protocol/statement.ts';
 import { Receipt } from '../protocol/structures.ts';
@@ -13,7 +14,7 @@ import { Endpoint } from './endpoint.ts';
 import { shuffleEndpoints } from './failover.ts';
 import { GenesisCache } from './genesis-cache.ts';
 import { MAX_HISTORY_PAGE_LENGTH, readHistoryPage, type EndpointPage, type HistoryPage } from './history.ts';
-import { Lineage, type GenesisSource } from './lineage.ts';
+import { Lineage, type EpochSource, type GenesisSource } from './lineage.ts';
 import { searchReceipt } from './receipt-search.ts';
 import { compareWithEarlierReceipts } from './receipt-window.ts';
 import { getStatement, isSuccessor, type StatementOptions } from './statements.ts';
@@ -43,6 +44,10 @@ export interface ClientOptions {
   onConflict?: (conflict: ConflictError) => void;
   /** Supplies the geneses of earlier chains that this storage has not used, to skip a successor or verify their receipts. */
   getPredecessorGenesis?: GenesisSource;
+  /** Supplies the epochs of an earlier chain of version 3, for a storage that has missed its last ones. */
+  getPredecessorEpochs?: EpochSource;
+  /** Verifies the genesis, the epochs and the certificates in native code. Default: JavaScript, with the library of `setBlsLibrary`. */
+  nativeVerifier?: NativeVerifier;
   /** Default: the global `fetch`. */
   fetch?: typeof fetch;
 }
@@ -83,8 +88,8 @@ export class LightClient extends ChainReader {
     const createPool = (name: 'producerUrls' | 'checkerUrls') => shuffleEndpoints((options[name] ?? []).map((url, index) => new Endpoint(url, `${name}[${index}]`, requestTimeoutMs, options.fetch)));
     const [producers, checkers] = [createPool('producerUrls'), createPool('checkerUrls')];
     const genesisHash = parseHash(options.genesisHash, 'genesisHash');
-    const cache = new GenesisCache(storage, storagePrefix);
-    const lineage = new Lineage(cache, options.getPredecessorGenesis);
+    const cache = new GenesisCache(storage, storagePrefix, options.nativeVerifier);
+    const lineage = new Lineage(cache, options.getPredecessorGenesis, options.getPredecessorEpochs);
     const verifier = await bootstrapVerifier({ genesisHash, storage, storagePrefix, cache, lineage, maxGenesisSize, onConflict, pools: [producers, checkers] });
     return new LightClient(verifier, lineage, producers, checkers, { ...options, storage: cache.createEvictingStorage(verifier.chain), storagePrefix });
   }

@@ -1,23 +1,30 @@
 import type { Hex } from '../bytes.ts';
 import { requireCondition, requireValid, type ErrorCode } from '../errors.ts';
 import { verifyCertificate } from '../protocol/certificate.ts';
-import { verifyGenesis, type Chain } from '../protocol/chain.ts';
+import type { Chain } from '../protocol/chain.ts';
+import { decode } from '../protocol/codec.ts';
+import { applyEpochProof } from '../protocol/epoch-proof.ts';
 import { ZERO_HASH } from '../protocol/hashes.ts';
 import { verifyTransactionProof, type VerifiedReceipt } from '../protocol/receipt.ts';
-import type { Header, Receipt, Spec } from '../protocol/structures.ts';
+import { EpochProof, type Header, type Receipt, type Spec } from '../protocol/structures.ts';
 import { isExtendedBy, verifySuccessor } from '../protocol/successor.ts';
 import type { GenesisCache } from './genesis-cache.ts';
 
 /** Returns the bytes of GET /v1/genesis of the earlier chain `genesisHash`, if the app has them. They are verified. */
 export type GenesisSource = (genesisHash: Hex) => Promise<Uint8Array | undefined> | Uint8Array | undefined;
 
+/** Returns the encoded EpochProofs of the earlier chain `genesisHash` from epoch 1 on, if the app has them. They are verified. */
+export type EpochSource = (genesisHash: Hex) => Promise<Uint8Array[] | undefined> | Uint8Array[] | undefined;
+
 /** The chains before a pinned one. Each genesis names its predecessor's hash, so the pin covers them all. */
 export class Lineage {
   private readonly cache: GenesisCache;
   private readonly getGenesis: GenesisSource | undefined;
+  private readonly getEpochs: EpochSource | undefined;
   private readonly chains = new Map<Hex, Chain>();
 
-  constructor(cache: GenesisCache, getGenesis: GenesisSource | undefined) {
+  constructor(cache: GenesisCache, getGenesis: GenesisSource | undefined, getEpochs: EpochSource | undefined) {
+    this.getEpochs = getEpochs;
     this.cache = cache;
     this.getGenesis = getGenesis;
   }
@@ -61,11 +68,18 @@ export class Lineage {
       requireCondition(id !== ZERO_HASH, code, `chain ${ancestorId} does not precede the pinned chain ${chain.id}: it is of another network, or the pin is outdated`);
       const predecessor = await this.loadChain(id);
       requireCondition(predecessor, code, `to link chain ${ancestorId} to the pinned chain ${chain.id}, getPredecessorGenesis must return genesis ${id}`);
-      this.chains.set(id, predecessor);
-      successions.push({ predecessor, successor });
-      successor = predecessor;
+      const completed = await this.addEpochs(predecessor);
+      this.chains.set(id, completed);
+      successions.push({ predecessor: completed, successor });
+      successor = completed;
     }
     return successions;
+  }
+
+  /** No endpoint of a successor serves the epochs that this storage has missed on `chain`. */
+  private async addEpochs(chain: Chain): Promise<Chain> {
+    for (const bytes of ((await this.getEpochs?.(chain.id)) ?? []).slice(chain.epochs.length - 1)) chain = applyEpochProof(chain, decode(EpochProof, bytes));
+    return chain;
   }
 
   private async loadChain(id: Hex): Promise<Chain | undefined> {
@@ -75,8 +89,9 @@ export class Lineage {
   private async requestChain(id: Hex): Promise<Chain | undefined> {
     const bytes = await this.getGenesis?.(id);
     if (!bytes) return undefined;
-    const chain = verifyGenesis(id, bytes);
-    await this.cache.savePredecessor(chain, bytes);
+    const genesis = this.cache.openGenesis(id, bytes);
+    await this.cache.savePredecessor(genesis);
+    const chain = await this.cache.epochs.loadEpochs(genesis.chain);
     this.chains.set(id, chain);
     return chain;
   }

@@ -21,18 +21,20 @@ export class OldTimestampError extends BucketchainError {
 
 /** Judges the chain's progress by monotonic time, because a block's timestamp and the device's clock may both be wrong. */
 export class Liveness {
-  readonly haltTimeoutMs: number;
-  private readonly maxHeadAgeMs: number;
-  private readonly maxAccountAgeMs: number;
+  /** An epoch can change the block interval. */
+  private readonly getParameters: () => Parameters;
+  private readonly configuredTimeoutMs: number | undefined;
   /** The head was lower at `risenAfterMs`, and was `number` from `firstSeenMs` to `lastSeenMs`. */
   private head: { number: bigint; risenAfterMs: number; firstSeenMs: number; lastSeenMs: number } | undefined;
   private clockOffset = { offsetMs: 0, expiryMs: 0 };
 
-  constructor({ blockIntervalMs }: Parameters, haltTimeoutMs?: number) {
-    const defaultTimeoutMs = Math.max(10 * blockIntervalMs, 10_000);
-    this.haltTimeoutMs = haltTimeoutMs ?? defaultTimeoutMs;
-    this.maxAccountAgeMs = Math.max(this.haltTimeoutMs, defaultTimeoutMs) / 2;
-    this.maxHeadAgeMs = 2 * blockIntervalMs + 2000;
+  constructor(getParameters: () => Parameters, haltTimeoutMs?: number) {
+    this.getParameters = getParameters;
+    this.configuredTimeoutMs = haltTimeoutMs;
+  }
+
+  get haltTimeoutMs(): number {
+    return this.configuredTimeoutMs ?? this.getDefaultTimeoutMs();
   }
 
   /** Records that `number` is the latest final number now. */
@@ -56,12 +58,12 @@ export class Liveness {
 
   /** Reports whether `header` is recent on the device's clock. If not, that clock is wrong, the chain has stalled, or the endpoint lags. */
   agreesWithClock(header: Pick<Header, 'timestampMs'>, offsetMs = 0): boolean {
-    return Math.abs(Number(header.timestampMs) - Date.now() - offsetMs) <= this.maxHeadAgeMs;
+    return Math.abs(Number(header.timestampMs) - Date.now() - offsetMs) <= 2 * this.getParameters().blockIntervalMs + 2000;
   }
 
   /** Reports whether `header` is too old for a current account at `timeMs` of the device's clock. */
   isOldAt(header: Pick<Header, 'timestampMs'>, timeMs: number): boolean {
-    return timeMs - Number(header.timestampMs) > this.maxAccountAgeMs;
+    return timeMs - Number(header.timestampMs) > Math.max(this.haltTimeoutMs, this.getDefaultTimeoutMs()) / 2;
   }
 
   /** Returns the account of `read`, unless its block was already old at the call: a phone may verify it for seconds. Progress is no proof that endpoints are current. */
@@ -75,5 +77,9 @@ export class Liveness {
   /** Records that no endpoint has a block after `header`, so that a wrong clock does not multiply every read. */
   calibrateClock(header: Header): void {
     this.clockOffset = { offsetMs: Number(header.timestampMs) - Date.now(), expiryMs: performance.now() + CLOCK_OFFSET_LIFETIME_MS };
+  }
+
+  private getDefaultTimeoutMs(): number {
+    return Math.max(10 * this.getParameters().blockIntervalMs, 10_000);
   }
 }

@@ -3,6 +3,7 @@ import { convertAddressToHex, type Address } from '../protocol/address.ts';
 import { list } from '../protocol/codec.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import { AccountCheckpoint, getCheckpoint, haveEqualState, isBeforeRange, isEmptyAccount, isOpenAfter, replayReceipts, type Statement, type StatementRange } from '../protocol/statement.ts';
+import { involvesAccount } from '../protocol/transfer.ts';
 import { decodeTransactionList, verifyAccountAnswer, verifyReceipt } from './answers.ts';
 import type { ChainReader } from './chain-reader.ts';
 import { getArrayField, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
@@ -55,7 +56,7 @@ async function readPages({ verifier }: ChainReader, endpoint: Endpoint, start: A
     const page = decodeTransactionList(json, MAX_HISTORY_PAGE_LENGTH + 1);
     for (const unverified of page) {
       const [position, receipt] = [getPosition(unverified), await verifyReceipt(verifier, unverified)];
-      requireValid(position < lastPosition && [receipt.sender, receipt.transfer.recipient].includes(start.address), `transfer ${receipt.id} is repeated, out of order or of another account`);
+      requireValid(position < lastPosition && involvesAccount(receipt.transfer, start.address), `transfer ${receipt.id} is repeated, out of order or of another account`);
       if (position >> 64n !== lastPosition >> 64n) await sleep(0);
       lastPosition = position;
       onReceipt(receipt, cursor);
@@ -156,11 +157,10 @@ export async function getStatement(client: ChainReader, address: Address, { star
     const value = options[name] ?? 0;
     requireCondition(typeof value === 'bigint' || Number.isFinite(value), 'invalid_argument', `${name} must be a finite number, got ${value}`);
   }
-  const { chain } = client;
   let account = await client.readLatestAccount(address, options.signal);
   const deadlineMs = performance.now() + client.liveness.haltTimeoutMs;
   while (isOpenAfter(getCheckpoint(account), options) && (options.toTimeMs ?? Infinity) <= Date.now() && performance.now() < deadlineMs) {
-    await sleep(chain.spec.parameters.blockIntervalMs / 2, options.signal);
+    await sleep(client.chain.parameters.blockIntervalMs / 2, options.signal);
     account = await client.readLatestAccount(address, options.signal);
   }
   const start = await selectStart(client, address, (await saveCheckpoint(client, getCheckpoint(account), options)).concat(supplied ?? []), options);

@@ -1,6 +1,6 @@
 import { sha256 } from '@noble/hashes/sha2.js';
 import { decodeBase64, encodeBase64, encodeText, equalBytes } from '../bytes.ts';
-import { convertFailure } from '../errors.ts';
+import { convertFailure, hasErrorCode } from '../errors.ts';
 import { boundedBytes, decode, encode, fixedBytes, rejectEncoding, struct, unsigned, type Codec } from '../protocol/codec.ts';
 import { runWithLock } from './locks.ts';
 
@@ -25,6 +25,12 @@ export async function listStorageKeys(storage: KeyValueStorage): Promise<readonl
 
 /** Matches the errors of localStorage and IndexedDB, of SQLite and of a file system. */
 export const isStorageFull = (error: unknown): boolean => /quota|\bfull\b|SQLITE_FULL|ENOSPC/i.test(String(error));
+
+/** Handles the error of a value that can be downloaded again. */
+export function rethrowUnlessDamage(error: unknown): undefined {
+  if (!hasErrorCode(error, 'invalid_storage', 'invalid_encoding', 'invalid_proof', 'wrong_chain')) throw error;
+  return undefined;
+}
 
 /** A storage that forgets everything at exit, idempotency keys included. It is for tests and read-only clients. */
 export class MemoryStorage implements KeyValueStorage {

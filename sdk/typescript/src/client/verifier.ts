@@ -1,10 +1,13 @@
 import type { Hex } from '../bytes.ts';
-import { BucketchainError, requireCondition } from '../errors.ts';
+import { BucketchainError, hasErrorCode, requireCondition } from '../errors.ts';
 import { verifyCertificate, type FinalBlock } from '../protocol/certificate.ts';
-import { buildGenesisCertificate, type Chain } from '../protocol/chain.ts';
+import { buildGenesisCertificate, getEpoch, getLatestEpoch, getListEpoch, type Chain } from '../protocol/chain.ts';
 import { encode, optional, struct, type Decoded } from '../protocol/codec.ts';
 import { hashCertificate, hashHeader } from '../protocol/hashes.ts';
-import { Certificate, type Header } from '../protocol/structures.ts';
+import { verifyInclusionList, type VerifiedInclusionList } from '../protocol/lists.ts';
+import { Certificate, type Header, type InclusionList } from '../protocol/structures.ts';
+import { isEndpointFault, type Endpoint } from './endpoint.ts';
+import type { EpochTracker } from './epoch-tracker.ts';
 import type { StoredValue } from './storage.ts';
 
 /** The count of recently used certificates that are not verified again and that are compared with each new one. */
@@ -37,9 +40,9 @@ export function areConflicting(first: Header, second: Header): boolean {
 
 /** Verifies certificates, and remembers the latest final block and any conflict. */
 export class Verifier {
-  readonly chain: Chain;
   /** How long the last new certificate took to verify. */
   lastVerificationMs = 0;
+  private readonly epochs: EpochTracker;
   private checkpoint: Checkpoint;
   private savedCheckpoint: Checkpoint;
   private readonly stored: StoredValue<Checkpoint>;
@@ -48,11 +51,18 @@ export class Verifier {
   private readonly blocks = new Map<Hex, FinalBlock>();
 
   /** `checkpoint` is the content of `stored`. */
-  constructor(chain: Chain, stored: StoredValue<Checkpoint>, checkpoint: Checkpoint, onConflict?: (conflict: ConflictError) => void) {
-    this.chain = chain;
+  constructor(epochs: EpochTracker, stored: StoredValue<Checkpoint>, checkpoint: Checkpoint, onConflict?: (conflict: ConflictError) => void) {
+    this.epochs = epochs;
     this.stored = stored;
     this.checkpoint = this.savedCheckpoint = checkpoint;
     this.onConflict = onConflict;
+  }
+
+  /** The chain with the epochs proved so far. Its `parameters` are those of the next block, with a `minFee` that an announced epoch accepts too. */
+  get chain(): Chain {
+    const { chain } = this.epochs;
+    const { parameters } = getEpoch(chain, this.latestHeader.number + 1n);
+    return parameters === chain.parameters ? chain : { ...chain, parameters: { ...parameters, minFee: parameters.minFee > chain.parameters.minFee ? parameters.minFee : chain.parameters.minFee } };
   }
 
   /** The final header with the highest number that this storage has seen. */
@@ -72,6 +82,10 @@ export class Verifier {
     const { chainId } = certificate.header;
     requireCondition(chainId === this.chain.id, 'wrong_chain', `the certificate is of chain ${chainId}, and the pinned genesisHash is ${this.chain.id}`);
     const key = hashCertificate(certificate);
+    if (certificate.header.version === 3 || this.latestHeader.version === 3) {
+      await this.requireLatestEpoch();
+      await this.epochs.fetchEpochOf(certificate.header);
+    }
     const startMs = performance.now();
     const block = this.blocks.get(key) ?? verifyCertificate(this.chain, certificate);
     if (!this.blocks.delete(key)) {
@@ -84,6 +98,22 @@ export class Verifier {
     return block;
   }
 
+  /** Verifies a list that `endpoint` has served. A list does not name its epoch, so one that fails in the latest is tried again with that endpoint's later epochs. */
+  async verifyInclusionList(list: InclusionList, endpoint: Endpoint, signal?: AbortSignal): Promise<VerifiedInclusionList> {
+    await this.requireLatestEpoch();
+    const { chain } = this.epochs;
+    try {
+      return verifyInclusionList(chain, list);
+    } catch (error) {
+      if (!hasErrorCode(error, 'invalid_proof') || getListEpoch(chain, list.anchor) !== getLatestEpoch(chain)) throw error;
+      await this.epochs.fetchEpochs(endpoint, { signal }).catch((fetchError: unknown) => {
+        if (!isEndpointFault(fetchError)) throw fetchError;
+      });
+      if (this.epochs.chain === chain) throw error;
+      return verifyInclusionList(this.epochs.chain, list);
+    }
+  }
+
   /** Merges the latest block and any conflict with those that other clients have stored, and throws the ConflictError if there is one. */
   async synchronize(): Promise<void> {
     await this.saveCheckpoint();
@@ -93,6 +123,14 @@ export class Verifier {
   /** Returns the highest number that any client on this storage has verified. It throws `invalid_storage` if one has moved to a successor. */
   async readStoredNumber(): Promise<bigint> {
     return ((await this.readCheckpoint()) ?? this.checkpoint).latest.header.number;
+  }
+
+  /** Epochs that the storage has lost must lead to the latest block again. Otherwise keys that have left the pool could certify a later one. */
+  private async requireLatestEpoch(): Promise<void> {
+    const header = this.latestHeader;
+    if (header.version !== 3) return;
+    await this.epochs.fetchEpochOf(header);
+    requireCondition(getEpoch(this.epochs.chain, header.number).hash === header.registryHash, 'unknown_epoch', `no endpoint proves epoch ${header.registryHash} of the stored number ${header.number}`);
   }
 
   private async readCheckpoint(): Promise<Checkpoint | undefined> {

@@ -2,6 +2,7 @@
 // once to derive the state at the end of each part, and then part by part.
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import type { AccountCheckpoint } from '../protocol/statement.ts';
+import { deriveFeePayer } from '../protocol/transfer.ts';
 import type { Endpoint } from './endpoint.ts';
 
 export const DEFAULT_UPDATE_SIZE = 5000;
@@ -16,22 +17,27 @@ export interface BacklogPart {
 
 /**
  * Returns the balance and nonce before `receipts`, newest first. It returns undefined if they cannot lead to `end`, or if a failed
- * transfer may have burned less than its fee. An omitted credit leaves too high a balance, which no replay reaches.
+ * transfer of version 1 or 2 may have burned less than its fee. An omitted credit leaves too high a balance, which no replay reaches.
  */
 export function undoReceipts(end: AccountCheckpoint, receipts: VerifiedReceipt[]): AccountCheckpoint | undefined {
   return receipts.some(({ block }) => block.header.number > end.number) ? undefined : undoTransfers(end, receipts);
 }
 
 /** Is `undoReceipts` for the transfers of any accounts. */
-export function undoTransfers(end: AccountCheckpoint, transfers: Pick<VerifiedReceipt, 'sender' | 'transfer' | 'result'>[]): AccountCheckpoint | undefined {
+export function undoTransfers(end: AccountCheckpoint, transfers: Pick<VerifiedReceipt, 'sender' | 'transfer' | 'result' | 'paidFee'>[]): AccountCheckpoint | undefined {
   let { balance, nonce } = end;
-  for (const { sender, transfer, result } of transfers) {
+  for (const { sender, transfer, result, paidFee } of transfers) {
+    if (result === 'skipped') continue;
     const amount = result === 'executed' ? transfer.amount : 0n;
     if (transfer.recipient === end.address) balance -= amount;
     if (balance < 0n) return undefined;
-    if (result === 'skipped' || sender !== end.address) continue;
-    if (transfer.nonce !== --nonce || (result === 'failed' && balance === 0n && transfer.fee > 0n)) return undefined;
-    balance += amount + transfer.fee;
+    if (transfer.kind === 'sponsored' ? deriveFeePayer(transfer) === end.address : sender === end.address) {
+      if (result === 'failed' && paidFee === undefined && balance === 0n && transfer.fee > 0n) return undefined;
+      balance += paidFee ?? transfer.fee;
+    }
+    if (sender !== end.address) continue;
+    if (transfer.nonce !== --nonce) return undefined;
+    balance += amount;
   }
   return { ...end, balance, nonce };
 }

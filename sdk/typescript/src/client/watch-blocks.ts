@@ -1,13 +1,14 @@
-// No account proof shows a credit that a failed transfer burned as an underpaid fee, so a watch reads every block up to such a transfer.
+// No account proof shows a credit that a failed transfer burned as an underpaid fee, unless the result states that fee, as in version 3. So a watch reads every block up to such a transfer.
 import type { Hex } from '../bytes.ts';
 import { requireCondition } from '../errors.ts';
 import { verifyBlockBody } from '../protocol/block.ts';
 import type { FinalBlock } from '../protocol/certificate.ts';
 import { decode } from '../protocol/codec.ts';
-import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
+import { computeTransferId } from '../protocol/hashes.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import { applyReceipts, type AccountCheckpoint, type Statement } from '../protocol/statement.ts';
 import { Block } from '../protocol/structures.ts';
+import { involvesAccount } from '../protocol/transfer.ts';
 import type { ChainReader } from './chain-reader.ts';
 import { searchReceipt } from './receipt-search.ts';
 
@@ -25,15 +26,15 @@ export interface BlockScan {
 
 /** Returns the scan up to the last underpaid fee of an incomplete statement. */
 export function planBlockScan({ start, entries }: Statement): BlockScan {
-  const underpaid = entries.filter(({ sender, paidFee, transfer }) => sender === start.address && paidFee < transfer.fee).pop();
+  const underpaid = entries.filter(({ sender, paidFee, transfer, block }) => block.header.version !== 3 && sender === start.address && paidFee < transfer.fee).pop();
   return { lastNumber: underpaid?.block.header.number ?? start.number, known: new Map(entries.map((entry) => [entry.id, entry])) };
 }
 
-/** Returns the body of the block with `hash`. `descendant` supplies only the bucket count. */
-export function requestBlockBody(client: ChainReader, number: bigint, hash: Hex, descendant: FinalBlock, signal?: AbortSignal): Promise<Block> {
+/** Returns the body of the block with `hash`. */
+export function requestBlockBody(client: ChainReader, number: bigint, hash: Hex, signal?: AbortSignal): Promise<Block> {
   return client.requestAny([client.producers], async (endpoint, options) => {
     const body = decode(Block, await endpoint.requestBytes(`/v1/blocks/${number}?format=binary`, { ...options, ...BLOCK_REQUEST_OPTIONS }));
-    verifyBlockBody(client.chain, { ...descendant, header: body.header, hash }, body);
+    verifyBlockBody(client.chain, { header: body.header, hash }, body);
     return body;
   }, { hedgeTimer: client.historyTimer, signal });
 }
@@ -47,10 +48,10 @@ export async function readBlockStatement(client: ChainReader, start: AccountChec
   }
   const { run } = scan;
   for (; run.number > start.number; run.number--) {
-    const { header, transactions } = await requestBlockBody(client, run.number, run.hash, run.last, signal);
+    const { header, transactions } = await requestBlockBody(client, run.number, run.hash, signal);
     const receipts: VerifiedReceipt[] = [];
     for (const { transfer, result } of transactions) {
-      if (result === 'skipped' || (transfer.recipient !== start.address && deriveAddress(transfer.senderKey) !== start.address)) continue;
+      if (result === 'skipped' || !involvesAccount(transfer, start.address)) continue;
       const id = computeTransferId(client.chain.id, transfer);
       const receipt = scan.known.get(id) ?? (await searchReceipt(client, id, { signal, needsEveryEndpoint: true }));
       requireCondition(receipt && receipt.result !== 'skipped', 'unexplained_balance', `no endpoint proves transfer ${id} of number ${run.number}`);

@@ -71,13 +71,13 @@ async function rewindToCall(client: ChainReader, account: VerifiedAccount, callT
   const latest = getCheckpoint(account);
   const isClockAhead = account.isStale !== true && client.liveness.isOldAt(latest, Number(callTimeMs));
   // Without the device's clock, the later blocks must span `delayMs`: by their timestamps, and by their count at half of the interval.
-  const maxBlockCount = BigInt(Math.floor((2 * delayMs) / client.chain.spec.parameters.blockIntervalMs) + 1);
+  const maxBlockCount = BigInt(Math.floor((2 * delayMs) / client.chain.parameters.blockIntervalMs) + 1);
   const precedesCall = ({ number, timestampMs }: AccountCheckpoint) =>
     number === 0n || (!isClockAhead && timestampMs < callTimeMs) || (number + maxBlockCount <= latest.number && timestampMs + BigInt(delayMs) < latest.timestampMs);
   let [state, block] = [latest, account.block];
   while (!precedesCall(state)) {
-    const { transactions } = await requestBlockBody(client, state.number, block.hash, block, signal);
-    const earlier = undoTransfers(state, transactions.map(({ transfer, result }) => ({ sender: deriveAddress(transfer.senderKey), transfer, result })).reverse());
+    const { transactions } = await requestBlockBody(client, state.number, block.hash, signal);
+    const earlier = undoTransfers(state, transactions.map((transaction) => ({ ...transaction, sender: deriveAddress(transaction.transfer.senderKey) })).reverse());
     if (!earlier) return undefined;
     if (state.number === 1n) return { ...earlier, number: 0n, timestampMs: client.chain.spec.timestampMs };
     block = await client.getBlock(state.number - 1n, signal);

@@ -1,4 +1,5 @@
 import { bls12_381 } from '@noble/curves/bls12-381.js';
+import { bytesToNumberBE } from '@noble/curves/utils.js';
 import type { Aggregate, BlsLibrary, PublicKey } from '../bls/library.ts';
 import { nobleLibrary } from '../bls/noble.ts';
 import { concatBytes } from '../bytes.ts';
@@ -11,6 +12,12 @@ let library = nobleLibrary;
 /** Makes every later verification in this process use `next`. */
 export function setBlsLibrary(next: BlsLibrary): void {
   library = next;
+}
+
+/** Reports whether `key` is an uncompressed point of the curve with a nonzero x. The subgroup is not checked. */
+export function isOnCurve(key: PublicKey): boolean {
+  const [x, y] = [bytesToNumberBE(key.subarray(0, Fp.BYTES)), bytesToNumberBE(key.subarray(Fp.BYTES))];
+  return Fp.isValidNot0(x) && Fp.isValid(y) && Fp.sqr(y) === Fp.add(Fp.mul(Fp.sqr(x), x), 4n);
 }
 
 const isInfinity = ([flags = 0]: Uint8Array) => (flags & 0x40) !== 0;

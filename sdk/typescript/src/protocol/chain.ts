@@ -1,33 +1,92 @@
 import type { PublicKey } from '../bls/library.ts';
 import type { Hex } from '../bytes.ts';
-import { requireCondition, requireValid } from '../errors.ts';
+import { getElement, requireCondition, requireValid } from '../errors.ts';
 import { decode, encode } from './codec.ts';
 import { hashTagged, ZERO_HASH } from './hashes.ts';
+import { NativePool, type NativeVerifier } from './native-pool.ts';
 import { Registry } from './registry.ts';
-import { BLS_KEY_SIZE, LightGenesis, Spec, type Certificate, type Parameters } from './structures.ts';
+import { BLS_KEY_SIZE, LightGenesis, Spec, type Certificate, type Configuration, type Header, type Parameters, type Producers } from './structures.ts';
 
-/** A genesis that matches its pinned hash: everything that a verifier trusts. */
+/** The pool, the producers and the parameters from `firstNumber` until the next epoch. */
+export interface Epoch {
+  /** The genesis is epoch 0, and the epochs of version 3 follow it. */
+  readonly index: number;
+  /** The version of the rules. */
+  readonly version: number;
+  /** The `registryHash` of the epoch's headers. */
+  readonly hash: Hex;
+  readonly firstNumber: bigint;
+  readonly parameters: Parameters;
+  readonly sealKey: PublicKey;
+  readonly producers: Producers;
+  readonly pool: Registry | NativePool;
+  /** Undefined in epoch 0. */
+  readonly configuration?: Configuration;
+  readonly payoutsHash?: Hex;
+}
+
+/** A genesis that matches its pinned hash, and the epochs that it has proved: everything that a verifier trusts. */
 export interface Chain {
   /** The genesis hash. */
   readonly id: Hex;
   readonly spec: Spec;
+  /** The parameters for a new transfer. A block's are those of its epoch. */
   readonly parameters: Parameters;
-  readonly sealKey: PublicKey;
-  readonly registry: Registry;
+  /** By index. The last one may not have begun. */
+  readonly epochs: readonly Epoch[];
   /** Unverified: the genesis hash does not cover it. */
   readonly predecessorCertificate: Uint8Array;
 }
 
-/** Verifies an encoded LightGenesis against the pinned `genesisHash`. `keyTotal` is a stored `registry.getTotal()`. */
+function createChain(id: Hex, { spec, predecessorCertificate }: LightGenesis, pool: Epoch['pool']): Chain {
+  const { parameters, sealKey, producers } = spec;
+  const epoch = { index: 0, version: parameters.pipelineDepth === 0 ? 1 : 2, hash: spec.registryHash, firstNumber: 0n, parameters, sealKey, producers, pool };
+  return { id, spec, parameters, epochs: [epoch], predecessorCertificate };
+}
+
+/** Verifies an encoded LightGenesis against the pinned `genesisHash`. `keyTotal` is a stored `getTotal()` of its pool. */
 export function verifyGenesis(genesisHash: Hex, bytes: Uint8Array, keyTotal?: PublicKey): Chain {
-  const { spec, checkerKeys, predecessorCertificate } = decode(LightGenesis, bytes);
+  const genesis = decode(LightGenesis, bytes);
+  const { spec, checkerKeys } = genesis;
   const id = hashSpec(spec);
   const { parameters } = spec;
   requireCondition(id === genesisHash, 'wrong_chain', `the genesis has hash ${id}, expected ${genesisHash}`);
   requireValid(parameters.bucketCount <= parameters.checkerCount, `bucket_count ${parameters.bucketCount} exceeds checker_count ${parameters.checkerCount}`);
   requireValid(checkerKeys.length === parameters.checkerCount * BLS_KEY_SIZE, `${checkerKeys.length} bytes of checker keys for ${parameters.checkerCount} checkers`);
   requireValid(hashTagged('registry', checkerKeys) === spec.registryHash, `the checker keys do not have the registry hash ${spec.registryHash}`);
-  return { id, spec, parameters, sealKey: spec.sealKey, registry: new Registry(checkerKeys, keyTotal), predecessorCertificate };
+  return createChain(id, genesis, Registry.createFromGenesis(checkerKeys, keyTotal));
+}
+
+/** Is `verifyGenesis` in `verifier`, which then holds the chain's checker keys and verifies its certificates. */
+export function verifyGenesisNatively(verifier: NativeVerifier, genesisHash: Hex, genesisBase64: string): Chain {
+  const { genesis, pool } = NativePool.openGenesis(verifier, genesisHash, genesisBase64);
+  return createChain(genesisHash, genesis, pool);
+}
+
+export const getLatestEpoch = ({ epochs }: Chain): Epoch => getElement(epochs, epochs.length - 1);
+
+/** Returns the epoch of the block with `number`. */
+export function getEpoch({ epochs }: Chain, number: bigint): Epoch {
+  let index = epochs.length - 1;
+  while (index > 0 && number < getElement(epochs, index).firstNumber) index--;
+  return getElement(epochs, index);
+}
+
+/** Returns the epoch whose pool authors and confirms the lists of `slot`. The last slot of version 1 keeps that version's rules. */
+export function getListEpoch(chain: Chain, slot: bigint): Epoch {
+  const epoch = getEpoch(chain, slot);
+  return epoch.version === 1 ? epoch : getEpoch(chain, slot + 1n);
+}
+
+/** Reports whether `header` may belong to an epoch after the known ones. */
+export function hasUnknownEpoch(chain: Chain, header: Header): boolean {
+  const latest = getLatestEpoch(chain);
+  return header.version === 3 && header.number >= latest.firstNumber && (latest.version !== 3 || header.registryHash !== latest.hash);
+}
+
+/** Throws `invalid_proof` unless `header` has the encoding of the version of `epoch`. */
+export function checkHeaderVersion(epoch: Epoch, header: Header): void {
+  requireValid((header.version === 3) === (epoch.version === 3), `the header at height ${header.height} does not have the encoding of protocol version ${epoch.version}`);
 }
 
 /** Returns the genesis hash. */

@@ -93,7 +93,6 @@ export const u8 = unsigned(1, 0, 255);
 export const u32 = unsigned(4, 0, 0xffffffff);
 export const i32 = mapCodec(u32, (value) => value | 0, (value) => value >>> 0);
 export const bool = mapCodec(unsigned(1, 0, 1), Boolean, Number);
-export const version = unsigned(1, 1, 1);
 export const hash: Codec<Hex> = mapCodec(fixedBytes(32), bytesToHex, hexToBytes);
 export const u64 = mapCodec(
   fixedBytes(8),

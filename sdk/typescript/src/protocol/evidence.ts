@@ -1,6 +1,7 @@
 import { requireValid } from '../errors.ts';
+import { createBitmap } from './bitmap.ts';
 import { verifyAggregates } from './bls.ts';
-import type { Chain } from './chain.ts';
+import { getEpoch, type Chain } from './chain.ts';
 import { deriveSeed } from './committees.ts';
 import { hashHeader, hashProposal } from './hashes.ts';
 import { verifyListSignature } from './lists.ts';
@@ -19,17 +20,18 @@ export interface VerifiedEvidence {
 function verifyDoubleSeal(chain: Chain, first: SealedHeader, second: SealedHeader): bigint {
   const { height } = first.header;
   requireValid(height === second.header.height && hashHeader(first.header) !== hashHeader(second.header), 'the seals are not of different headers at one height');
-  verifyAggregates('seals', buildSealAggregate(chain, first), buildSealAggregate(chain, second));
+  verifyAggregates('seals', ...[first, second].map((sealed) => buildSealAggregate(chain, getEpoch(chain, sealed.header.number), sealed)));
   return height;
 }
 
 function verifyVote(chain: Chain, { sealed, vote }: SealedVote): void {
   const { checkers, draw, headerHash, signature } = vote;
+  const { parameters, pool } = getEpoch(chain, sealed.header.number);
   requireValid(headerHash === hashHeader(sealed.header), 'the vote is for another header');
-  requireValid(draw < chain.parameters.maxDraws, `draw ${draw} is not below max_draws ${chain.parameters.maxDraws}`);
-  requireValid(isStrictlyAscending(checkers) && checkers.every((checker) => checker < chain.parameters.checkerCount), "the vote's checkers are not strictly ascending pool indexes");
+  requireValid(draw < parameters.maxDraws, `draw ${draw} is not below max_draws ${parameters.maxDraws}`);
+  requireValid(isStrictlyAscending(checkers) && checkers.every((checker) => checker < parameters.checkerCount), "the vote's checkers are not strictly ascending pool indexes");
   const message = buildVoteMessage(chain.id, headerHash, deriveSeed(sealed.seal), vote.listSetHash, draw);
-  verifyAggregates('vote', { signature, terms: [{ key: chain.registry.sumKeys(checkers), message }] });
+  pool.verifySignature('vote', createBitmap(checkers, parameters.checkerCount), message, signature);
 }
 
 /** Verifies that two statements are signed and conflict, or throws `invalid_proof`. */

@@ -1,8 +1,8 @@
 import type { Hex } from '../bytes.ts';
 import { requireValid } from '../errors.ts';
 import { verifyAggregates } from './bls.ts';
-import { findBucketFraud, type Fraud } from './bucket.ts';
-import type { Chain } from './chain.ts';
+import { findBucketFraud, getBlockEpoch, type Fraud } from './bucket.ts';
+import { checkHeaderVersion, getLatestEpoch, type Chain } from './chain.ts';
 import { encode, i32, u32, u64 } from './codec.ts';
 import { buildMessage, hashHeader } from './hashes.ts';
 import { buildSealAggregate, verifyQuorumSignature } from './signatures.ts';
@@ -22,14 +22,16 @@ export interface VerifiedFraud extends Fraud {
 export function verifyFraudProof(chain: Chain, proof: FraudProof): VerifiedFraud {
   const { header, attestation, data } = proof;
   const headerHash = hashHeader(header);
+  const epoch = getBlockEpoch(chain, proof);
+  checkHeaderVersion(epoch, header);
   let producer: number | undefined;
   if (attestation.kind === 'seal') {
-    verifyAggregates('seal', buildSealAggregate(chain, { header, seal: attestation.value }));
+    verifyAggregates('seal', buildSealAggregate(chain, epoch, { header, seal: attestation.value }));
   } else {
     const { round, validRound, signature } = attestation.value;
     producer = attestation.value.producer;
-    const nodeKey = chain.spec.producers[producer]?.nodeKey;
-    requireValid(nodeKey, `producer ${producer} is not one of the ${chain.spec.producers.length} producers`);
+    const nodeKey = epoch.producers[producer]?.nodeKey;
+    requireValid(nodeKey, `producer ${producer} is not one of the ${epoch.producers.length} producers`);
     const instance = [encode(u64, header.height), ...(chain.parameters.pipelineDepth === 2 ? [header.parentHash] : [])];
     verifyEd25519(nodeKey, buildMessage('proposal', chain.id, ...instance, encode(u32, round), encode(i32, validRound), headerHash), signature);
   }
@@ -38,7 +40,7 @@ export function verifyFraudProof(chain: Chain, proof: FraudProof): VerifiedFraud
   return { ...fraud, headerHash, header, bucket: data.bucket, producer };
 }
 
-/** Verifies that a pool quorum voided a height, or throws `invalid_proof`. */
-export function verifyVoidCertificate(chain: Chain, { height, headerHash, parentHash, quorumSignature }: VoidCertificate): void {
-  verifyQuorumSignature(chain, quorumSignature, buildMessage('void', chain.id, encode(u64, height), headerHash, parentHash), 'void certificate');
+/** Verifies that a pool quorum voided a height, or throws `invalid_proof`. `epoch` is that of a child of the void's parent. */
+export function verifyVoidCertificate(chain: Chain, { height, headerHash, parentHash, quorumSignature }: VoidCertificate, epoch = getLatestEpoch(chain)): void {
+  verifyQuorumSignature(epoch, quorumSignature, buildMessage(epoch.version === 3 ? 'void v3' : 'void', chain.id, encode(u64, height), headerHash, parentHash), 'void certificate');
 }

@@ -2,7 +2,7 @@ import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex, concatBytes, encodeText, hexToBytes, type Hex } from '../bytes.ts';
 import { encodeAddress, type Address } from './address.ts';
 import { encode } from './codec.ts';
-import { Certificate, Descriptor, Header, ListProposal, ListSet, Result, UnsignedTransfer } from './structures.ts';
+import { Certificate, Descriptor, Header, ListProposal, ListSet, Outcome, UnsignedTransfer } from './structures.ts';
 
 /** 32 zero bytes. */
 export const ZERO_HASH: Hex = '0'.repeat(64);
@@ -26,6 +26,11 @@ export const TAGS = {
   listSet: 14,
   genesis: 15,
   registry: 16,
+  treasury: 20,
+  depositMarker: 21,
+  epochRecord: 22,
+  payouts: 24,
+  sponsorship: 26,
 } as const;
 
 /** Bytes, or their hexadecimal form. */
@@ -48,12 +53,15 @@ export function hashPair(left: Hex, right: Hex): Hex {
 }
 
 /** Returns the message that is signed for `purpose` on the chain `chainId`. */
-export function buildMessage(purpose: 'transfer' | 'proposal' | 'seal' | 'vote' | 'void' | 'list' | 'confirm', chainId: Hex, ...fields: Part[]): Uint8Array {
+export function buildMessage(purpose: 'transfer' | 'proposal' | 'seal' | 'vote' | 'void' | 'void v3' | 'list' | 'confirm', chainId: Hex, ...fields: Part[]): Uint8Array {
   return concatBytes(encodeText(`bucketchain/v1/${purpose}\0`), hexToBytes(chainId), ...fields.map(convertToBytes));
 }
 
 /** Returns the address of an Ed25519 public key. */
 export const deriveAddress = (publicKey: Hex): Address => encodeAddress(hexToBytes(hashTagged('address', publicKey)));
+/** The key of the account that holds the fees and stakes of version 3. Nobody can sign for it. */
+export const TREASURY_KEY: Hex = hashTagged('treasury');
+export const TREASURY_ADDRESS: Address = deriveAddress(TREASURY_KEY);
 /** Returns the ID of a transfer, which does not depend on its signature. */
 export const computeTransferId = (chainId: Hex, transfer: UnsignedTransfer): Hex => hashTagged('transferId', chainId, encode(UnsignedTransfer, transfer));
 /** Returns a block's identity. */
@@ -63,7 +71,7 @@ export const hashCertificate = (certificate: Certificate): Hex => hashTagged('ce
 /** Returns a leaf under `descriptorRoot`. */
 export const hashDescriptor = (descriptor: Descriptor): Hex => hashTagged('descriptor', encode(Descriptor, descriptor));
 /** Returns a leaf under `resultRoot`. */
-export const hashResult = (transferId: Hex, result: Result): Hex => hashTagged('resultLeaf', transferId, encode(Result, result));
+export const hashResult = (transferId: Hex, outcome: Outcome): Hex => hashTagged('resultLeaf', transferId, encode(Outcome, outcome));
 /** Returns the proposal hash, which covers the author's signature. */
 export const hashProposal = (proposal: ListProposal): Hex => hashTagged('proposal', encode(ListProposal, proposal));
 /** Returns the list set hash. */

@@ -3,6 +3,7 @@ import { requireCondition, requireValid } from '../errors.ts';
 import { hash, struct, u64, type Decoded } from './codec.ts';
 import type { VerifiedAccount, VerifiedReceipt } from './receipt.ts';
 import { address } from './structures.ts';
+import { deriveFeePayer } from './transfer.ts';
 
 /** An account's proved state after a block. It holds no proof, so take one only from trusted storage. */
 export const AccountCheckpoint = struct({ chainId: hash, address, number: u64, timestampMs: u64, balance: u64, nonce: u64 });
@@ -18,6 +19,7 @@ export function getCheckpoint({ address, number, balance, nonce, block: { header
 export interface StatementEntry extends VerifiedReceipt {
   readonly credit: bigint;
   readonly debit: bigint;
+  /** What this account paid, as the sender or the sponsor. */
   readonly paidFee: bigint;
   /** The balance after the transfer. */
   readonly balance: bigint;
@@ -33,7 +35,7 @@ export interface Statement {
   readonly entries: StatementEntry[];
   /** The executed entries from other accounts. */
   readonly incoming: StatementEntry[];
-  /** False with `isRangeOpen` or `hasGap`, and if a failed transfer, in or after the range, burned a balance below its fee. That can hide earlier credits which total less than that fee, so a watch reads the whole blocks up to such a transfer. */
+  /** False with `isRangeOpen` or `hasGap`, and if a failed transfer of version 1 or 2, in or after the range, burned a balance below its fee. That can hide earlier credits which total less than that fee, so a watch reads the whole blocks up to such a transfer. */
   readonly isComplete: boolean;
   /** A block after `end` may still fall within `toTimeMs` or `toNumber`. */
   readonly isRangeOpen: boolean;
@@ -85,16 +87,20 @@ export function applyReceipts(start: AccountCheckpoint, end: AccountCheckpoint, 
     requireValid(header.number > start.number && header.number <= end.number, `transfer ${id} is of number ${header.number}, expected ${start.number + 1n} to ${end.number}`);
     if (result === 'skipped') continue;
     const [amount, isOutgoing] = [result === 'executed' ? transfer.amount : 0n, sender === start.address];
-    const [credit, debit, fee] = [transfer.recipient === start.address ? amount : 0n, isOutgoing ? amount : 0n, isOutgoing ? transfer.fee : 0n];
-    requireCondition(!isOutgoing || (transfer.nonce === nonce && (debit === 0n || balance >= debit + fee)), 'unexplained_balance', `transfer ${id} cannot follow balance ${balance} and nonce ${nonce}`);
+    const isPayer = transfer.kind === 'sponsored' ? deriveFeePayer(transfer) === start.address : isOutgoing;
+    const [credit, debit, fee] = [transfer.recipient === start.address ? amount : 0n, isOutgoing ? amount : 0n, isPayer ? transfer.fee : 0n];
     const paidFee = balance < fee ? balance : fee;
+    // A failed result of version 3 states its fee, and an underpaid one thereby the balance before it.
+    const provedFee = !isPayer ? 0n : result === 'executed' ? fee : header.version === 3 ? receipt.paidFee : undefined;
+    const canFollow = (!isOutgoing || transfer.nonce === nonce) && balance >= debit + paidFee && paidFee === (provedFee ?? paidFee);
+    requireCondition(canFollow, 'unexplained_balance', `transfer ${id} cannot follow balance ${balance} and nonce ${nonce}`);
     if (isOutgoing) nonce++;
     balance += credit - debit - paidFee;
     if (isBeforeRange(header, range)) {
       openingBalance = balance;
       continue;
     }
-    isComplete &&= paidFee === fee;
+    isComplete &&= paidFee === fee || provedFee !== undefined;
     if (!isAfterRange(header, range)) entries.push({ ...receipt, credit, debit, paidFee, balance });
   }
   return { start, end: { ...end, balance, nonce }, openingBalance, closingBalance: entries[entries.length - 1]?.balance ?? openingBalance, entries, incoming: entries.filter(({ credit, debit }) => credit > debit), isComplete, isRangeOpen, hasGap: false };

@@ -20,7 +20,7 @@ export function verifySuccessor(predecessor: Chain, newestHeader: Header | undef
     requireValid(isNamed, `it does not start from the state of block ${hash}`);
     if (newestHeader) requireValid(isExtendedBy(newestHeader, successor), `its block ${header.number} does not extend block ${newestHeader.number}, which was final`);
   } catch (error) {
-    if (!hasErrorCode(error, 'invalid_encoding', 'invalid_proof')) throw error;
+    if (!hasErrorCode(error, 'invalid_encoding', 'invalid_proof', 'unknown_epoch')) throw error;
     throw new BucketchainError('invalid_successor', `genesis ${successor.id} is not a successor of ${predecessor.id}: ${error.message}`);
   }
 }

@@ -2,11 +2,11 @@ import { ed25519 } from '@noble/curves/ed25519.js';
 import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex, concatBytes, encodeText, hexToBytes, type Hex } from '../bytes.ts';
 import { requireCondition, requireValid } from '../errors.ts';
-import type { Chain } from './chain.ts';
+import type { Address } from './address.ts';
+import type { Chain, Epoch } from './chain.ts';
 import { encode, MAX_U64, u64 } from './codec.ts';
-import { buildMessage, computeTransferId, deriveAddress } from './hashes.ts';
-import type { Result, Transfer, UnsignedTransfer } from './structures.ts';
-import { deriveTrieKey, type Accounts } from './trie.ts';
+import { buildMessage, computeTransferId, deriveAddress, hashTagged } from './hashes.ts';
+import type { Outcome, Transfer, TransferFields, UnsignedTransfer } from './structures.ts';
 
 /** An Ed25519 key. An app may implement it on a hardware key store. */
 export interface Signer {
@@ -39,7 +39,7 @@ export function createSigner(seed: Uint8Array): Signer {
 }
 
 /** Signs a transfer from `signer` for the chain `chainId`. */
-export async function signTransfer(chainId: Hex, signer: Signer, fields: Omit<UnsignedTransfer, 'senderKey'>): Promise<Transfer> {
+export async function signTransfer(chainId: Hex, signer: Signer, fields: Omit<TransferFields, 'senderKey'>): Promise<Transfer> {
   const transfer = { ...fields, senderKey: signer.publicKey };
   return { ...transfer, signature: await signer.signMessage(buildMessage('transfer', chainId, computeTransferId(chainId, transfer))) };
 }
@@ -50,17 +50,35 @@ export function verifyEd25519(publicKey: Hex, message: Uint8Array, signature: Ui
 }
 
 /** Returns the stateless check that `amount` and `fee` fail, if any. */
-export function findAmountFault({ parameters }: Chain, amount: bigint, fee: bigint): string | undefined {
+export function findAmountFault({ parameters }: Pick<Chain, 'parameters'>, amount: bigint, fee: bigint): string | undefined {
   if (amount < 1n) return `amount ${amount} is less than 1`;
   if (fee < parameters.minFee) return `fee ${fee} is less than min_fee ${parameters.minFee}`;
   return amount + fee > MAX_U64 ? `amount ${amount} plus fee ${fee} exceeds 2^64 - 1` : undefined;
 }
 
-/** Runs the stateless checks and returns the transfer's ID. */
-export function verifyTransfer(chain: Chain, transfer: Transfer): Hex {
-  const fault = findAmountFault(chain, transfer.amount, transfer.fee);
+/** Throws `invalid_proof` unless the version of `epoch` has the kind of `transfer`. */
+export function checkKindExists({ version }: Epoch, { kind }: UnsignedTransfer): void {
+  if (kind) requireValid(version === 3, `a transfer of kind ${kind} needs protocol version 3, the chain has version ${version}`);
+}
+
+/** Throws `invalid_proof` unless a transfer and its outcome have the encodings of the version of `epoch`. */
+export function checkTransactionFormat(epoch: Epoch, { transfer, result, paidFee }: Outcome & { transfer: UnsignedTransfer }): void {
+  checkKindExists(epoch, transfer);
+  if (result === 'failed') requireValid((paidFee !== undefined) === (epoch.version === 3), `a failed result does not have the encoding of protocol version ${epoch.version}`);
+}
+
+/** Runs the stateless checks of `epoch` and returns the transfer's ID. */
+export function verifyTransfer(chainId: Hex, epoch: Epoch, transfer: Transfer): Hex {
+  const fault = findAmountFault(epoch, transfer.amount, transfer.fee);
   requireValid(fault === undefined, fault ?? '');
-  return verifyTransferSignature(chain.id, transfer);
+  checkKindExists(epoch, transfer);
+  requireValid(transfer.kind !== 'payout', 'a payout is valid only among the payouts that start an epoch');
+  const id = verifyTransferSignature(chainId, transfer);
+  if (transfer.kind === 'sponsored') {
+    requireValid(transfer.sponsorKey !== transfer.senderKey, 'the sponsor is the sender');
+    verifyEd25519(transfer.sponsorKey, buildMessage('transfer', chainId, hashTagged('sponsorship', id)), transfer.sponsorSignature ?? new Uint8Array(64));
+  }
+  return id;
 }
 
 /** Returns the transfer's ID, or throws `invalid_proof` unless it is signed for the chain `chainId`. */
@@ -70,26 +88,10 @@ export function verifyTransferSignature(chainId: Hex, transfer: Transfer): Hex {
   return id;
 }
 
-/** Returns the trie keys of the sender and the recipient. */
-export function listTrieKeys({ senderKey, recipient }: UnsignedTransfer): [Hex, Hex] {
-  return [deriveTrieKey(deriveAddress(senderKey)), deriveTrieKey(recipient)];
-}
+/** Returns the account that pays the fee of `transfer`. */
+export const deriveFeePayer = (transfer: UnsignedTransfer): Address => deriveAddress(transfer.kind === 'sponsored' ? transfer.sponsorKey : transfer.senderKey);
 
-/** Applies a transfer that passed the stateless checks to `accounts`, in the block with `number`. */
-export function executeTransfer(accounts: Accounts, transfer: UnsignedTransfer, number: bigint): Result {
-  const { amount, fee } = transfer;
-  const [senderKey, recipientKey] = listTrieKeys(transfer);
-  const sender = accounts.get(senderKey);
-  if (sender?.nonce !== transfer.nonce || number > transfer.expiry || sender.nonce === MAX_U64) return 'skipped';
-  const nonce = sender.nonce + 1n;
-  const overflows = recipientKey !== senderKey && (accounts.get(recipientKey)?.balance ?? 0n) + amount > MAX_U64;
-  if (sender.balance < amount + fee || overflows) {
-    accounts.set(senderKey, { balance: sender.balance > fee ? sender.balance - fee : 0n, nonce });
-    return 'failed';
-  }
-  accounts.set(senderKey, { balance: sender.balance - amount - fee, nonce });
-  // The recipient is read after the debit because it may be the sender.
-  const recipient = accounts.get(recipientKey) ?? { balance: 0n, nonce: 0n };
-  accounts.set(recipientKey, { balance: recipient.balance + amount, nonce: recipient.nonce });
-  return 'executed';
+/** Reports whether `address` is the sender, the recipient or the sponsor of `transfer`. */
+export function involvesAccount(transfer: UnsignedTransfer, address: Address): boolean {
+  return transfer.recipient === address || deriveAddress(transfer.senderKey) === address || (transfer.kind === 'sponsored' && deriveFeePayer(transfer) === address);
 }

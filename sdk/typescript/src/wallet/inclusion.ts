@@ -1,13 +1,13 @@
 // The requests that a wallet makes to checkers when producers do not serve it.
 import { encodeBase64, type Hex } from '../bytes.ts';
-import { decodeField, readAccount, verifyTransactionAnswer } from '../client/answers.ts';
-import type { Endpoint } from '../client/endpoint.ts';
+import { readAccount, verifyTransactionAnswer } from '../client/answers.ts';
+import { decodeField, type Endpoint } from '../client/endpoint.ts';
 import { requestWithFailover } from '../client/failover.ts';
 import type { LightClient } from '../client/light-client.ts';
 import { BucketchainError, requireValid } from '../errors.ts';
 import { encode, MAX_U64 } from '../protocol/codec.ts';
 import { computeTransferId, deriveAddress, hashListSet } from '../protocol/hashes.ts';
-import { verifyInclusionList, type VerifiedInclusionList } from '../protocol/lists.ts';
+import type { VerifiedInclusionList } from '../protocol/lists.ts';
 import type { VerifiedAccount, VerifiedReceipt } from '../protocol/receipt.ts';
 import { AccountProof, Certificate, InclusionList, Transfer } from '../protocol/structures.ts';
 import { signTransfer, type Signer } from '../protocol/transfer.ts';
@@ -28,7 +28,7 @@ export async function requestInclusionList(client: LightClient, checker: Endpoin
     ...(funds && { funds_certificate: encodeBase64(encode(Certificate, funds.block.certificate)), funds_proof: encodeBase64(encode(AccountProof, funds.proof)) }),
   };
   const answer = await checker.requestJson(`/v1/inclusion-lists?timeout=${waitMs}ms`, { body, signal, extraTimeoutMs: waitMs });
-  const list = verifyInclusionList(client.chain, decodeField(InclusionList, answer, 'list'));
+  const list = await client.verifier.verifyInclusionList(decodeField(InclusionList, answer, 'list'), checker, signal);
   const id = computeTransferId(client.chain.id, transfer);
   requireValid(list.transactionIds.includes(id), `the inclusion list lacks transfer ${id}`);
   return list;

@@ -17,6 +17,8 @@ const MIN_VALIDITY_RATIO = 1 / 6;
 /** This many bound nonces are filled even for one payment behind them. */
 const MIN_FILLER_LIMIT = 8;
 
+const countReservationBlocks = ({ chain }: LightClient) => Math.max(Math.ceil(RESERVATION_LIFETIME_MS / chain.parameters.blockIntervalMs), MIN_RESERVATION_BLOCKS);
+
 /** Decides when the payments of one wallet are signed. */
 export class Scheduler implements SigningPolicy {
   readonly signPayment: SigningPolicy['signPayment'];
@@ -24,7 +26,6 @@ export class Scheduler implements SigningPolicy {
   private readonly signer: PaymentSigner;
   private readonly waiting: WaitingPayments;
   private readonly isOnlyDevice: boolean;
-  private readonly reservationBlocks: number;
 
   constructor(client: LightClient, signer: PaymentSigner, waiting: WaitingPayments, isOnlyDevice: boolean) {
     this.client = client;
@@ -32,7 +33,6 @@ export class Scheduler implements SigningPolicy {
     this.signPayment = signer.signPayment;
     this.waiting = waiting;
     this.isOnlyDevice = isOnlyDevice;
-    this.reservationBlocks = Math.max(Math.ceil(RESERVATION_LIFETIME_MS / client.chain.parameters.blockIntervalMs), MIN_RESERVATION_BLOCKS);
   }
 
   /** Returns undefined unless a reservation may delay one of `payments`. */
@@ -82,7 +82,7 @@ export class Scheduler implements SigningPolicy {
   private async selectBoundPayments(view: SigningView, candidates: PaymentTerms[]): Promise<PaymentTerms[]> {
     const { state, reservations } = view;
     if (!reservations.hasFinalBinding) return [];
-    const [expiry, minExpiry] = [this.signer.computeExpiry(), this.signer.computeExpiry(Math.floor(this.reservationBlocks * MIN_VALIDITY_RATIO))];
+    const [expiry, minExpiry] = [this.signer.computeExpiry(), this.signer.computeExpiry(Math.floor(countReservationBlocks(this.client) * MIN_VALIDITY_RATIO))];
     const bound = [...this.selectCheckedPayments(view, candidates)].flatMap(([reference, terms]) => {
       const binding = reservations.findBinding(reference);
       return binding?.isFinal && binding.lastNumber >= minExpiry ? { ...terms, nonce: binding.nonce, expiry: expiry < binding.lastNumber ? expiry : binding.lastNumber } : [];
@@ -104,7 +104,7 @@ export class Scheduler implements SigningPolicy {
 
   private createReservation(nonce: bigint, payments: PaymentTerms[]): PaymentTerms {
     return {
-      ...this.createUniqueTerms(nonce, this.signer.computeExpiry(this.reservationBlocks)),
+      ...this.createUniqueTerms(nonce, this.signer.computeExpiry(countReservationBlocks(this.client))),
       memo: encodeReservationMemo(nonce + 1n + BigInt(payments.length)),
       boundReferences: payments.map(({ idempotencyKey }) => this.waiting.getReference(idempotencyKey)),
     };

@@ -7,7 +7,7 @@ import { deriveCanonicalReference } from '../protocol/canonical-text.ts';
 import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
 import { joinMemo, splitMemo } from '../protocol/reference.ts';
-import { isBuiltInSigner, signTransfer, verifyTransfer, type Signer } from '../protocol/transfer.ts';
+import { isBuiltInSigner, signTransfer, verifyTransferSignature, type Signer } from '../protocol/transfer.ts';
 import { HistorySearchError, searchHistory } from './history-search.ts';
 import { requestReceipt } from './imported-receipts.ts';
 import { readAccountThroughCheckers } from './inclusion.ts';
@@ -16,7 +16,7 @@ import { addNonce, findMissingNonce, hasNonce, type NonceSet } from './nonce-set
 import type { PaymentStore } from './payment-store.ts';
 import { isSigned } from './payment.ts';
 import { needsTransfer, type PaymentRecord, type PaymentTerms, type WalletState } from './records.ts';
-import { hasUnconfirmedFee, requireSameTerms, requireSignableTerms } from './request.ts';
+import { getPlausibleFeeLimit, hasUnconfirmedFee, requireSameTerms, requireSignableTerms } from './request.ts';
 import { MIN_RESERVED_COUNT } from './reservation.ts';
 import { computeCost, type WaitingPayments } from './waiting-payments.ts';
 
@@ -25,6 +25,8 @@ const MAX_ACCOUNT_AGE_MS = 120_000;
 
 /** The most open payments whose receipts are requested by ID after a failed search of the history. */
 const MAX_RECEIPT_LOOKUP_COUNT = 16;
+const DEFAULT_EXPIRY_MS = 120_000;
+const MIN_DEFAULT_EXPIRY_BLOCKS = 20;
 
 /**
  * Which account a check of payments uses. `recent`: the last one if it covers them, and otherwise as `read`. `read`: a new one, or none if
@@ -37,10 +39,11 @@ interface SigningOptions {
   store: PaymentStore;
   signer: Signer;
   waiting: WaitingPayments;
-  expiryBlocks: number;
+  /** The defaults of this and of `maxFee` follow the chain's parameters. */
+  expiryBlocks: number | undefined;
   isKeyUnused: boolean;
   isOnlyDevice: boolean;
-  maxFee: bigint;
+  maxFee: bigint | undefined;
   /** Reports whether a call is delivering the payment. */
   isActive: (idempotencyKey: string) => boolean;
 }
@@ -107,11 +110,12 @@ export class PaymentSigner {
 
   /** Throws unless each of `payments` has a transfer with the same terms, here or on the chain, or all the others can be signed. */
   async checkPayments(payments: PaymentTerms[], signal: AbortSignal, source: AccountSource): Promise<void> {
-    const { client: { chain }, waiting } = this.options;
+    const { client, waiting } = this.options;
     let unsigned = await this.selectUnsigned(payments);
     if (unsigned.length === 0) return;
-    for (const terms of unsigned) requireSignableTerms(chain, terms);
-    const needsBalance = unsigned.some((terms) => hasUnconfirmedFee(chain, terms));
+    const { minFee } = client.chain.parameters;
+    this.checkTerms(unsigned);
+    const needsBalance = unsigned.some((terms) => hasUnconfirmedFee(client.chain, terms));
     const isCacheSufficient = source === 'recent' && !needsBalance && (await this.canReuseAccount(unsigned));
     if (source === 'required') await this.requireAccount(signal);
     else if (source !== 'last' && !isCacheSufficient) await this.waitForAccount(signal);
@@ -121,6 +125,8 @@ export class PaymentSigner {
     this.hasCachedNonce = isCacheSufficient || !hasBalance;
     // Another device, or a concurrent call, may have paid and so spent the funds.
     unsigned = await this.selectUnsigned(unsigned);
+    // The reads may have proved an epoch with another `min_fee`.
+    if (client.chain.parameters.minFee !== minFee) this.checkTerms(unsigned);
     await this.requireUniqueTerms(unsigned);
     const reservationFee = source === 'required' ? await this.computeReservationFee(unsigned) : 0n;
     if (hasBalance && !this.isFunded(unsigned, reservationFee)) await this.releaseSignedPayments(waiting.listChecked(unsigned));
@@ -143,7 +149,7 @@ export class PaymentSigner {
   }
 
   /** Returns the expiry of a transfer that stays valid for `blockCount` blocks. */
-  computeExpiry(blockCount = this.options.expiryBlocks): bigint {
+  computeExpiry(blockCount = this.options.expiryBlocks ?? Math.max(Math.ceil(DEFAULT_EXPIRY_MS / this.options.client.chain.parameters.blockIntervalMs), MIN_DEFAULT_EXPIRY_BLOCKS)): bigint {
     return (this.estimateNumber() ?? this.options.client.latestHeader.number) + BigInt(blockCount);
   }
 
@@ -152,7 +158,7 @@ export class PaymentSigner {
     const fields = { recipient, amount, fee, nonce, expiry, memo: joinMemo(memo, deriveCanonicalReference(signer.publicKey, idempotencyKey)) };
     const transfer = await signTransfer(chain.id, signer, fields);
     // An invalid signature from an external signer would reserve the nonce for good.
-    if (!isBuiltInSigner(signer)) verifyTransfer(chain, transfer);
+    if (!isBuiltInSigner(signer)) verifyTransferSignature(chain.id, transfer);
     const record = { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, firstNonce, isReceived: false, hasCachedNonce: this.hasCachedNonce, allowSameTerms };
     this.confirmation.observeSignature(record, this.isNonceConfirmed(state), isKeyRandom);
     this.signedCosts.set(nonce, this.computeDebit(record));
@@ -165,10 +171,19 @@ export class PaymentSigner {
     return recipient === this.address ? fee : amount + fee;
   }
 
+  /** Gives the current `min_fee` to each payment that has no fee of its own or too low a default, and throws unless all can be signed. */
+  private checkTerms(payments: PaymentTerms[]): void {
+    const { chain } = this.options.client;
+    for (const terms of payments) {
+      if (!terms.isFeeNamed && (terms.needsGoingFee === true || terms.fee < chain.parameters.minFee)) terms.fee = chain.parameters.minFee;
+      requireSignableTerms(chain, terms);
+    }
+  }
+
   /** Raises the fees of `payments` to the newest hint, up to `maxFee`. All waiting payments and their reservation or confirmation get equal shares of the spare balance. */
   private raiseToGoingFee(payments: PaymentTerms[], isReservation = false): void {
     if (payments.length === 0) return;
-    const { client, maxFee, waiting } = this.options;
+    const { client, maxFee = getPlausibleFeeLimit(client.chain), waiting } = this.options;
     const goingFee = client.producers.map((endpoint) => endpoint.goingFee).sort((left, right) => right.timeMs - left.timeMs)[0]?.value ?? 0n;
     const waitingPayments = waiting.listPayments();
     const reservationCount = isReservation || waitingPayments.length >= MIN_RESERVED_COUNT ? 1n : 0n;

@@ -12,7 +12,7 @@ import { watchChain } from './monitor.ts';
 import { PaymentStore, type CallStart } from './payment-store.ts';
 import { describePayment, describeUnsigned, type Payment } from './payment.ts';
 import { GAP_KEY_PREFIX, type PaymentTerms, type QueuedPayment } from './records.ts';
-import { adjustQueuedFee, getPlausibleFeeLimit, parseRequest, requireSameTerms, type PaymentRequest } from './request.ts';
+import { adjustQueuedFee, parseRequest, requireSameTerms, type PaymentRequest } from './request.ts';
 import { Scheduler } from './scheduler.ts';
 import { PaymentSigner, type AccountSource } from './signing.ts';
 import { submitToProducers } from './submission.ts';
@@ -74,9 +74,9 @@ export class Wallet {
   private readonly waiting: WaitingPayments;
 
   constructor(client: LightClient, signer: Signer, options: WalletOptions = {}) {
-    const { expiryBlocks = Math.max(Math.ceil(120_000 / client.chain.parameters.blockIntervalMs), 20), censorshipTimeoutMs, isKeyUnused = false, isOnlyDevice = false, maxFee = getPlausibleFeeLimit(client.chain) } = options;
-    requireCondition(typeof maxFee === 'bigint', 'invalid_argument', `maxFee must be a bigint value, got ${typeof maxFee}`);
-    requireCondition(Number.isSafeInteger(expiryBlocks) && expiryBlocks >= 1, 'invalid_argument', `expiryBlocks must be a positive integer, got ${expiryBlocks}`);
+    const { expiryBlocks, censorshipTimeoutMs, isKeyUnused = false, isOnlyDevice = false, maxFee } = options;
+    requireCondition(maxFee === undefined || typeof maxFee === 'bigint', 'invalid_argument', `maxFee must be a bigint value, got ${typeof maxFee}`);
+    requireCondition(expiryBlocks === undefined || (Number.isSafeInteger(expiryBlocks) && expiryBlocks >= 1), 'invalid_argument', `expiryBlocks must be a positive integer, got ${String(expiryBlocks)}`);
     const deliveries = new Map<string, Delivery>();
     this.client = client;
     this.waiting = new WaitingPayments(signer.publicKey);

@@ -36,10 +36,11 @@ export class Devnet {
     return getElement(this.producers, 0).api_url;
   }
 
-  async start(): Promise<void> {
+  /** `flags` override the default ones. */
+  async start(...flags: string[]): Promise<void> {
     const binary = join(this.temporaryDirectory, 'bucketchain');
     await runCommand('go', ['build', '-o', binary, './cmd/bucketchain'], { cwd: join(PACKAGE_DIRECTORY, '../..') });
-    const child = (this.process = spawn(binary, ['devnet', '--dir', this.directory, ...SIZE_FLAGS], { stdio: ['ignore', 'ignore', 'pipe'] }));
+    const child = (this.process = spawn(binary, ['devnet', '--dir', this.directory, ...SIZE_FLAGS, ...flags], { stdio: ['ignore', 'ignore', 'pipe'] }));
     let log = '';
     child.stderr.on('data', (chunk) => (log += String(chunk)));
     const manifestPath = join(this.directory, 'devnet.json');

@@ -4,11 +4,12 @@ import { decodeBase64, encodeBase64, type Hex } from '../../src/bytes.ts';
 import { getElement } from '../../src/errors.ts';
 import { LightClient, MemoryStorage, parseAddress, type ClientOptions } from '../../src/node.ts';
 import { decode, encode, type Codec } from '../../src/protocol/codec.ts';
+import { executeTransfer } from '../../src/protocol/execution.ts';
 import { computeTransferId, deriveAddress } from '../../src/protocol/hashes.ts';
-import { AccountProof, Certificate, InclusionList, Receipt, TransactionProof, Transfer } from '../../src/protocol/structures.ts';
-import { executeTransfer } from '../../src/protocol/transfer.ts';
+import { AccountProof, Certificate, EpochProof, InclusionList, Receipt, TransactionProof, Transfer } from '../../src/protocol/structures.ts';
+import { involvesAccount } from '../../src/protocol/transfer.ts';
 import { deriveTrieKey } from '../../src/protocol/trie.ts';
-import { getTestAddress, TestChain, type TestBlock } from './test-chain.ts';
+import { getTestAddress, TestChain, type EpochChange, type TestBlock } from './test-chain.ts';
 
 /** A request to one mock node. */
 export interface MockRequest {
@@ -58,6 +59,8 @@ export class MockNetwork {
   readonly receivedTransfers: Transfer[] = [];
   /** The host name and path of every request. */
   readonly requestLog: string[] = [];
+  /** From epoch 1 on. */
+  readonly epochProofs: EpochProof[] = [];
   isHalted = false;
   private pendingTransfers: Transfer[] = [];
   private readonly listedSenders = new Set<Hex>();
@@ -83,6 +86,12 @@ export class MockNetwork {
     const selected = this.pendingTransfers.filter((transfer) => executeTransfer(accounts, transfer, BigInt(this.blocks.length)) !== 'skipped');
     this.blocks.push(this.testChain.buildBlock(this.latestBlock, selected));
     return this.latestBlock;
+  }
+
+  /** Adds the block that proves the next epoch. The first epoch begins with that block, and any other `lead` blocks after it. */
+  addEpoch(change?: EpochChange, lead = 1): void {
+    const record = this.testChain.addEpoch(BigInt(this.blocks.length + (this.epochProofs.length === 0 ? 0 : lead)), change);
+    this.epochProofs.push({ certificate: this.addBlock().certificate, record });
   }
 
   setProducerBehavior(behavior: Behavior | undefined): void {
@@ -120,6 +129,11 @@ export class MockNetwork {
     const findReceipt = (id: Hex) => this.listReceipts((other) => computeTransferId(chain.id, other) === id)[0];
     if (route === 'genesis' && subroute) return this.buildAccountAnswer(this.testChain.genesisBlock, parseAddress(subroute));
     if (route === 'genesis') return new Response(Uint8Array.from(genesisBytes));
+    if (route === 'epochs') {
+      const proofs = this.epochProofs.slice(Number(query.get('from')) - 1);
+      const page = proofs.slice(0, Number(query.get('limit')));
+      return Response.json({ epochs: page.map((proof) => ({ proof: encodeField(EpochProof, proof) })), has_more: page.length < proofs.length });
+    }
     if (route === 'certificates') {
       const block = argument === 'latest' ? this.addBlock() : this.blocks[Number(argument)];
       return block ? Response.json({ certificate: encodeField(Certificate, block.certificate) }) : buildRefusal(404, 'not_found');
@@ -154,7 +168,7 @@ export class MockNetwork {
   /** Returns a page of the history up to `block`, after `editReceipts` has changed that history. */
   buildHistoryAnswer(address: Hex, query: URLSearchParams, editReceipts = (receipts: Receipt[]) => receipts, block = this.latestBlock): Response {
     const isInRange = ({ certificate: { header } }: Receipt) => header.number > Number(query.get('after')) && header.number <= block.certificate.header.number;
-    const receipts = editReceipts(this.listReceipts((other) => other.recipient === address || deriveAddress(other.senderKey) === address).filter(isInRange).reverse());
+    const receipts = editReceipts(this.listReceipts((other) => involvesAccount(other, address)).filter(isInRange).reverse());
     const start = Number(query.get('cursor'));
     const end = start + Number(query.get('limit'));
     const account = query.has('after') && start === 0 ? { certificate: block.certificate, proof: this.testChain.proveAccount(block, address) } : undefined;

@@ -12,12 +12,14 @@ export interface VectorCase {
   certificate?: string;
 }
 
-interface VectorFile {
+export interface VectorFile {
   chain_id: string;
   light_genesis: string;
   seed: string;
   committees: number[][][];
   authors_of_anchor_7: number[];
+  /** Only the file of version 3 has it, and that lacks the three fields above. */
+  epoch_proofs?: string[];
   cases: VectorCase[];
 }
 
