@@ -98,7 +98,13 @@ func (q *sendQueue) popBatch(batch []byte, lastPriority wire.Priority) []byte {
 	return batch
 }
 
-var chunkBuffers = sync.Pool{New: func() any { return new([maxChunkSize]byte) }}
+// frameBuffer holds a message of shards, which is most of a host's traffic.
+type frameBuffer [3 * maxChunkSize]byte
+
+var (
+	chunkBuffers = sync.Pool{New: func() any { return new([maxChunkSize]byte) }}
+	frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}
+)
 
 // chunkReader reassembles frames. It allocates at most one chunk ahead of the bytes received.
 type chunkReader struct {
@@ -106,6 +112,7 @@ type chunkReader struct {
 	header [chunkHeaderSize]byte
 	frames [priorityCount]partialFrame
 	buffer *[maxChunkSize]byte // From chunkBuffers, or nil between chunks.
+	frame  *frameBuffer        // From frameBuffers, or nil between chunks.
 }
 
 // readChunk reads one chunk. For an end chunk, body is the whole frame. body is valid until the next call.
@@ -132,7 +139,10 @@ func (r *chunkReader) readChunk() (kind chunkKind, body []byte, err error) {
 		r.buffer = nil // The frame owns it.
 		return kind, nil, r.frames[kind-chunkUrgentPart].addPart(body)
 	case chunkUrgentEnd, chunkBulkEnd:
-		body = r.frames[kind].complete(body)
+		if r.frames[kind].parts != nil {
+			r.frame = frameBuffers.Get().(*frameBuffer)
+			body = r.frames[kind].complete(r.frame[:], body)
+		}
 	}
 	return kind, body, nil
 }
@@ -157,6 +167,10 @@ func (r *chunkReader) releaseBuffer() {
 	if r.buffer != nil {
 		chunkBuffers.Put(r.buffer)
 		r.buffer = nil
+	}
+	if r.frame != nil {
+		frameBuffers.Put(r.frame)
+		r.frame = nil
 	}
 }
 

@@ -66,9 +66,11 @@ type connection struct {
 }
 
 func newConnection(mesh *Mesh, peer wire.Peer, socket *batchingSocket, stream *tls.Conn) *connection {
+	isProducer := mesh.config.Directory.IsProducer(peer)
+	tuneQueues(socket.raw, isProducer)
 	return &connection{
 		mesh: mesh, peer: peer, socket: socket, stream: stream,
-		isProducer: mesh.config.Directory.IsProducer(peer),
+		isProducer: isProducer,
 		done:       make(chan struct{}), probeReplies: make(chan [ed25519.SignatureSize]byte, 1), isWriting: true,
 	}
 }

@@ -112,7 +112,7 @@ func (m *Mesh) authenticate(socket net.Conn, expectedPeer wire.Peer) (*connectio
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
-	batching := &batchingSocket{Conn: socket, mesh: m, reader: newSocketCall(unix.SYS_READ, raw.Read), writer: newSocketCall(unix.SYS_WRITE, raw.Write)}
+	batching := &batchingSocket{Conn: socket, raw: raw, mesh: m, reader: newSocketCall(unix.SYS_READ, raw.Read), writer: newSocketCall(unix.SYS_WRITE, raw.Write)}
 	createStream := tls.Client
 	if expectedPeer == anyPeer {
 		createStream = tls.Server

@@ -44,13 +44,14 @@ func (f *partialFrame) addPart(part []byte) error {
 	return nil
 }
 
-// complete returns the frame whose last chunk is end, and resets f.
-func (f *partialFrame) complete(end []byte) []byte {
-	if f.parts == nil {
-		return end
-	}
+// complete returns the frame whose last chunk is end, and resets f. It uses buffer if that is large enough.
+func (f *partialFrame) complete(buffer, end []byte) []byte {
 	defer f.discard()
-	return slices.Concat(append(f.parts, end)...)
+	frame := slices.Grow(buffer[:0], len(f.parts)*maxChunkSize+len(end))
+	for _, part := range f.parts {
+		frame = append(frame, part...)
+	}
+	return append(frame, end...)
 }
 
 func (f *partialFrame) discard() {

@@ -54,7 +54,7 @@ func runScaleNode(t testing.TB, network *Network, handler funcHandler) {
 	t.Cleanup(running.Wait)
 }
 
-// BenchmarkChildProcess answers a Final with a Vote and echoes every other message, until its standard input ends.
+// BenchmarkChildProcess answers a Final with a Vote, a repair with no shards, and echoes every other message, until its standard input ends.
 func BenchmarkChildProcess(b *testing.B) {
 	var first, count, producerCount int
 	var address string
@@ -67,6 +67,8 @@ func BenchmarkChildProcess(b *testing.B) {
 		runScaleNode(b, network, funcHandler{onConnect: func() {}, onMessage: func(sender wire.Peer, message wire.Message) {
 			if _, isFinal := message.(*wire.Final); isFinal {
 				message = vote
+			} else if shards, isShards := message.(*wire.Shards); isShards && shards.IsRepair {
+				message = &wire.Shards{}
 			}
 			network.Send(message, sender)
 		}})
@@ -148,8 +150,14 @@ func BenchmarkProducerRound(b *testing.B) {
 	reportPercentile(b, orderingTimes, 99, "ordering")
 }
 
-// BenchmarkHostRound sends and receives 146 messages of one 1 KB shard, each with another host. Run it with GOMAXPROCS=1.
+// BenchmarkHostRound sends and receives 146 messages of one shard, each with another host. Run it with GOMAXPROCS=1.
 func BenchmarkHostRound(b *testing.B) {
+	for _, size := range []int{1000, 56_000} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) { runHostRounds(b, size) })
+	}
+}
+
+func runHostRounds(b *testing.B, shardSize int) {
 	const shardCount = 146
 	roundEnds, sentCount, receivedCount := make(chan struct{}, 1), 0, 0
 	network := startScaleNetwork(b, 0, func(wire.Peer, wire.Message) {
@@ -157,7 +165,7 @@ func BenchmarkHostRound(b *testing.B) {
 			roundEnds <- struct{}{}
 		}
 	})
-	shards := &wire.Shards{Shards: []wire.Shard{{Path: make([]protocol.Hash, 3), Data: make([]byte, 1000)}}}
+	shards := &wire.Shards{Shards: []wire.Shard{{Path: make([]protocol.Hash, 3), Data: make([]byte, shardSize)}}}
 	runRounds(b, network, roundEnds, func() {
 		for range shardCount {
 			sentCount++
@@ -193,4 +201,36 @@ func BenchmarkCertificateBehindShards(b *testing.B) {
 		network.Send(&wire.Final{Certificate: protocol.Certificate{Signers: protocol.NewBitmap(20_000)}}, hosts[hostCount:]...)
 	})
 	reportPercentile(b, voteTimes, 50, "votes")
+}
+
+// BenchmarkRequestBehindShards queues 4 MB of shards, and 5 ms later a request. It reports the time until the answer, which
+// is meaningful on an interface with a limited rate. Run it with GOMAXPROCS=1.
+func BenchmarkRequestBehindShards(b *testing.B) {
+	// Peer 1 is a producer, and the others are hosts.
+	for name, layout := range map[string]struct{ hostCount, requested wire.Peer }{"other-connections": {72, 1}, "same-connection": {1, 2}} {
+		b.Run(name, func(b *testing.B) {
+			const shardCount = 72
+			var start time.Time
+			var answerTimes []time.Duration
+			roundEnds, messageCount := make(chan struct{}, 1), 0
+			network := startScaleNetwork(b, 2, func(_ wire.Peer, message wire.Message) {
+				if _, isAnswer := message.(*wire.FinalRequest); isAnswer {
+					answerTimes = append(answerTimes, time.Since(start))
+				}
+				if messageCount++; messageCount%(shardCount+1) == 0 {
+					roundEnds <- struct{}{}
+				}
+			})
+			runRounds(b, network, roundEnds, func() {
+				for index := range wire.Peer(shardCount) {
+					network.Send(&wire.Shards{IsRepair: true, Shards: []wire.Shard{{Data: make([]byte, 56_000)}}}, 2+index%layout.hostCount)
+				}
+				network.loop.After(5*time.Millisecond, func() {
+					start = time.Now()
+					network.Send(&wire.FinalRequest{}, layout.requested)
+				})
+			})
+			reportPercentile(b, answerTimes, 50, "answer")
+		})
+	}
 }

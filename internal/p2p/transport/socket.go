@@ -11,8 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxUnsentSize bounds the bytes that wait in the kernel, where an Urgent frame cannot overtake them.
-const maxUnsentSize = 128 << 10
+// These bound the bytes that wait in the kernel, where an Urgent frame cannot overtake them. A connection to a producer
+// carries no shards, and its proposal must keep flowing while the writer waits for a busy processor.
+const maxUnsentSizeToHost, maxUnsentSizeToProducer = 32 << 10, 128 << 10
 
 // allowPortReuse lets a restarting node on this machine listen on a port that a dial took as its ephemeral port.
 func allowPortReuse(_, _ string, raw syscall.RawConn) error {
@@ -29,8 +30,17 @@ func setSocketOption(raw syscall.RawConn, level, option, value int) error {
 func tuneSocket(raw syscall.RawConn) {
 	// The options affect only performance, and some kernels reject them.
 	_ = setSocketOption(raw, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0)
-	_ = setSocketOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
 	_ = raw.Control(selectCongestionControl)
+}
+
+// tuneQueues sets the options that depend on the peer's role. Like those of tuneSocket, they may fail.
+func tuneQueues(raw syscall.RawConn, isProducer bool) {
+	maxUnsentSize := maxUnsentSizeToHost
+	if isProducer {
+		maxUnsentSize = maxUnsentSizeToProducer
+		_ = raw.Control(raisePriority)
+	}
+	_ = setSocketOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
 }
 
 // lazyDeadline keeps a socket deadline between 7/8 of a timeout and the whole timeout ahead, since each change
@@ -48,6 +58,7 @@ func (d *lazyDeadline) extend(now time.Time, timeout time.Duration, setDeadline 
 // batchingSocket is the socket under TLS. It counts bytes, and joins the TLS records of one batch into one system call.
 type batchingSocket struct {
 	net.Conn
+	raw            syscall.RawConn
 	reader, writer *socketCall
 	mesh           *Mesh
 

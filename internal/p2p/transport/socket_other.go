@@ -3,3 +3,5 @@
 package transport
 
 func selectCongestionControl(uintptr) {}
+
+func raisePriority(uintptr) {}
