@@ -85,8 +85,12 @@ func (s *Selector) Tick() {
 	if now < s.nextProbeTime {
 		return
 	}
+	previousInterval := s.probeInterval
 	s.probeInterval = min(max(2*s.probeInterval, minProbeInterval), maxProbeInterval)
-	s.nextProbeTime = now + s.probeInterval
+	if s.nextProbeTime = now + s.probeInterval; s.probeInterval == maxProbeInterval && previousInterval < maxProbeInterval {
+		// A producer's start resets all hosts at once. Without a random phase, their probes would delay a block in every interval.
+		s.nextProbeTime -= time.Duration(s.Random.Int64N(int64(maxProbeInterval)))
+	}
 	s.demoted = slices.DeleteFunc(s.demoted, func(producer uint8) bool { return now >= s.estimates[producer].demotionEnd })
 	if isChanged := s.updateRanking(); isChanged || !s.IsLeaf {
 		s.sendRanking(!s.IsLeaf)

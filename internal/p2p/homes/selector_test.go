@@ -202,3 +202,13 @@ func TestMalformedProbesAreIgnored(t *testing.T) {
 	}
 	n.requireHome(t, 4)
 }
+
+func TestHostsThatStartTogetherProbeAtDifferentTimes(t *testing.T) {
+	const hostCount = 200
+	counts := map[time.Duration]int{}
+	for _, selector := range newTestNetwork(hostCount, 0, slices.Repeat([]int{3}, producerCount)...).selectors {
+		if counts[selector.nextProbeTime]++; counts[selector.nextProbeTime] > hostCount/5 {
+			t.Fatalf("over a fifth of the hosts probe at %s", selector.nextProbeTime)
+		}
+	}
+}
