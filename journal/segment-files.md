@@ -32,6 +32,14 @@ Pebble also held the only copy, so the node repaired Pebble's private formats on
 What remains undetected: damage to the last synced write when a power loss has also taken its empty frame, and a newest segment that is truncated or missing while the index is lost or older. Both equal a power loss or an older backup.
 A start verifies the newest segment. Damage in older ones is found when a value is read or copied.
 
+## Body files
+
+A producer wrote and synced each proposed body a second time, because the runbook discarded a damaged `database/` with its undecided bodies ([lost-decided-body.md](lost-decided-body.md)).
+No voting rule changes: a body is still synced before its prevote, in a place that the repair of an index keeps. That place is now the segment, so the copy is gone, and a start imports the files of release 0.3.0.
+The model's rule and mutations are the same with an index and a segment in place of the database and the file.
+
+This gives up one case. If every producer with a decided block that no host has loses or damages that block in `segments/`, and keeps `ordering.log`, finality halts. Before, each had to lose two copies on one disk.
+
 ## Migration
 
 Pebble's files move to `database/legacy/`. Their keys are copied in order, one segment's size at a time, and each batch is synced before Pebble excises its range. Every step can be repeated, and nothing else is written until that directory is renamed.

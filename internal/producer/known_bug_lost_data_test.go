@@ -9,8 +9,7 @@ import (
 
 func TestKnownBugOrderingLogsWithoutAnyCopyOfTheirBlockHaltFinality(t *testing.T) {
 	n := decideBlockWithoutHosts(t)
-	n.removeBodyFiles(0, 1, 2)
-	n.removeDatabases(0, 1, 2)
+	n.removeSegments(false, 0, 1, 2)
 	for index := range n.nodes {
 		n.start(index)
 	}

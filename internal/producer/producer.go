@@ -208,8 +208,7 @@ func (p *Producer) createProposer() (err error) {
 		return err
 	}
 	p.startInstance = instance.New(node, &p.Ledger.Store.GetHead().Header, nil, void)
-	bodyLog, err := proposal.OpenBodyLog(node, options.FileSystem, p.Ledger.Store, max(p.startInstance.Height, log.GetFirstHeight()))
-	if err != nil {
+	if err := proposal.ImportBodyFiles(p.Ledger.Store); err != nil {
 		return errors.Join(err, log.Close())
 	}
 	p.agreement = &agreement.Options{
@@ -223,7 +222,7 @@ func (p *Producer) createProposer() (err error) {
 			Ledger: p.Ledger, Pool: p.admission.Pool, Policy: options.Policy, Liveness: p.liveness, Counters: proposal.NewCounters(node),
 			FullBodies: settings.FullProposalBodies, ForwardTransfers: p.admission.ForwardTransfers, AfterQueuedTransfers: p.admission.AfterQueuedTransfers,
 			IsCertificateVerified: func(hash protocol.Hash) bool { return p.tracker.FindCertificate(hash) != nil },
-			PublishFraudProof:     p.gossip.PublishFraudProof, Rebuild: p.syncer.RebuildSealedBlock, Clock: p.clock, BodyLog: bodyLog,
+			PublishFraudProof:     p.gossip.PublishFraudProof, Rebuild: p.syncer.RebuildSealedBlock, Clock: p.clock,
 		},
 		OnValid: p.handleValidBlock, OnSeal: p.acceptSeal, OnLead: p.announcer.announce,
 	}

@@ -19,7 +19,6 @@ type Services struct {
 	Liveness *liveness.Table
 	Counters *Counters
 	Clock    *chaintime.Clock
-	BodyLog  *BodyLog
 	// FullBodies sends whole transfers in proposals, in place of short IDs.
 	FullBodies bool
 	// ForwardTransfers sends the other producers the transfers that were just admitted here.

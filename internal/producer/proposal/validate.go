@@ -172,11 +172,9 @@ func (s *Candidates) handleMissingTransfers(sender wire.Peer, message *wire.Miss
 	})
 }
 
-// storeBody syncs body to the database and to the body log concurrently, and then runs onDurable if the instance is open.
+// storeBody syncs body, and then runs onDurable if the instance is open.
 func (s *Candidates) storeBody(body *blockstore.Body, onDurable func()) {
-	finish := eventloop.NewJoin(2, s.Loop.Guard(onDurable))
-	s.Write(func() error { return s.Ledger.Store.PutBody(body) }, finish)
-	s.BodyLog.putBody(body, finish)
+	s.Write(func() error { return s.Ledger.Store.PutBody(body) }, s.Loop.Guard(onDurable))
 }
 
 // executeAndStore executes the block while its body is synced.
