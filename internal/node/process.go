@@ -123,9 +123,10 @@ func (p *process) listen(key, address string) (net.Listener, error) {
 }
 
 func (p *process) openListeners(ctx context.Context) (err error) {
-	socketCount := 2 * len(p.config.Gateway.Upstreams)
+	var socketCount int
 	if p.role == api.RoleGateway {
-		p.network = upstream.NewSet(upstream.Options{Chain: p.Chain, URLs: p.config.Gateway.Upstreams, Loop: p.loop, Logger: p.logger})
+		upstreams := upstream.NewSet(upstream.Options{Chain: p.Chain, URLs: p.config.Gateway.Upstreams, Loop: p.loop, Logger: p.logger, MaxSocketCount: p.descriptors.limit / 16})
+		p.network, socketCount = upstreams, upstreams.CountSockets()
 	} else if socketCount, err = p.openMesh(ctx); err != nil {
 		return err
 	}
