@@ -15,7 +15,6 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
-	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // Options holds a Controller's dependencies.
@@ -38,7 +37,7 @@ type Controller struct {
 
 	// mutex guards outgoing, which holds admitted transfers that are not forwarded yet, and their recipients.
 	mutex      sync.Mutex
-	outgoing   []protocol.Transfer
+	outgoing   []*mempool.Entry
 	recipients []wire.Peer
 
 	lookups lookupBudget

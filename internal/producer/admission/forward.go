@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -24,15 +25,15 @@ const (
 )
 
 // queueForwarding is safe for concurrent use.
-func (c *Controller) queueForwarding(transfers []protocol.Transfer) {
+func (c *Controller) queueForwarding(entries []*mempool.Entry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.outgoing) == 0 && len(transfers) > 0 {
+	if len(c.outgoing) == 0 && len(entries) > 0 {
 		c.Loop.Post(func() {
 			c.Loop.After(min(c.GetCurrentEpoch().BlockInterval()/forwardDelayDivisor, maxForwardDelay), c.ForwardTransfers)
 		})
 	}
-	c.outgoing = append(c.outgoing, transfers...)
+	c.outgoing = append(c.outgoing, entries...)
 }
 
 // ForwardTransfers sends the newly admitted transfers to the other producers. They do not forward them again.
@@ -41,7 +42,11 @@ func (c *Controller) ForwardTransfers() {
 	outgoing, recipients := c.outgoing, c.recipients
 	c.outgoing = nil
 	c.mutex.Unlock()
-	c.sendTransfers(outgoing, recipients...)
+	transfers := make([]protocol.Transfer, len(outgoing))
+	for index, entry := range outgoing {
+		transfers[index] = entry.Transfer
+	}
+	c.sendTransfers(transfers, recipients...)
 }
 
 // ResendTransfersIfDue sends a reconnected producer the pending transfers that were admitted here. Without them, a

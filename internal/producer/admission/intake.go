@@ -44,18 +44,15 @@ type intakeWaiter struct {
 	callback   func()
 }
 
-// admit verifies transfers and adds them to the mempool. It makes the cheap checks first, and is safe for concurrent use.
-func (c *Controller) admit(transfers []protocol.Transfer, origin mempool.Origin) ([]*mempool.Entry, []error) {
-	entries := mempool.NewEntries(c.Chain.ID, transfers)
-	errs := c.Pool.Admit(entries, origin, func(batch []protocol.Transfer) []error {
-		_, errs := c.GetCurrentEpoch().VerifyTransfers(batch)
-		return errs
-	})
-	for index := range errs {
+// admit verifies entries and adds them to the mempool. It makes the cheap checks first, and is safe for concurrent use.
+func (c *Controller) admit(entries []*mempool.Entry, origin mempool.Origin) []error {
+	epoch := c.GetCurrentEpoch()
+	errs := c.Pool.Admit(entries, origin, epoch.VerifyReferencedTransfers)
+	for index, entry := range entries {
 		// A transfer that can never be valid gets no retryable refusal.
-		errs[index] = cmp.Or(c.GetCurrentEpoch().CheckTransferFields(&transfers[index]), errs[index])
+		errs[index] = cmp.Or(epoch.CheckTransferFields(&entry.Transfer), errs[index])
 	}
-	return entries, errs
+	return errs
 }
 
 // HandleForwardedTransfers queues the transfers that another producer admitted.
@@ -114,11 +111,11 @@ func (c *Controller) startIntakeJobs() {
 		clear(in.queue[:batchCount])
 		in.queue, in.startedCount, in.running = in.queue[batchCount:], number+batchCount, append(in.running, number)
 		c.Loop.Go(func() func() {
-			transfers := make([]protocol.Transfer, 0, transferCount)
+			entries := make([]*mempool.Entry, 0, transferCount)
 			for _, batch := range batches {
-				transfers = append(transfers, batch.transfers...)
+				entries = append(entries, mempool.NewEntries(c.Chain.ID, batch.transfers)...)
 			}
-			_, errs := c.admit(transfers, mempool.Forwarded)
+			errs := c.admit(entries, mempool.Forwarded)
 			return func() { c.finishIntakeJob(number, batches, errs) }
 		})
 	}

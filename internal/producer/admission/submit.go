@@ -26,12 +26,13 @@ func (c *Controller) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.
 	if len(transfers) <= service.MaxPriorityBatchSize {
 		origin = mempool.Priority
 	}
-	entries, errs := c.admit(transfers, origin)
-	ids, admitted, refusedCount := make([]protocol.Hash, len(entries)), make([]protocol.Transfer, 0, len(entries)), 0
+	entries := mempool.NewEntries(c.Chain.ID, transfers)
+	errs := c.admit(entries, origin)
+	ids, admitted, refusedCount := make([]protocol.Hash, len(entries)), make([]*mempool.Entry, 0, len(entries)), 0
 	refusals := overloadRefusals{retryDelay: time.Duration(c.retryDelay.Load())}
 	for index, entry := range entries {
 		if ids[index] = entry.ID; errs[index] == nil {
-			admitted = append(admitted, entry.Transfer)
+			admitted = append(admitted, entry)
 		} else if refusal := refusals.convertError(errs[index]); refusal != nil {
 			errs[index] = refusal
 			refusedCount++

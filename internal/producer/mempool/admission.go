@@ -58,13 +58,13 @@ func (NonceGapError) Unwrap() error { return ErrFull }
 // Admit passes the entries that the pool would accept to verify, so that overload and duplicates cost no verification,
 // and adds those for which verify returns nil. It returns one error or nil for each entry. Forward exactly the local
 // entries with a nil error.
-func (p *Pool) Admit(entries []*Entry, origin Origin, verify func([]protocol.Transfer) []error) []error {
+func (p *Pool) Admit(entries []*Entry, origin Origin, verify func([]*protocol.Transfer) []error) []error {
 	accounts, finalNumber := p.readSenders(entries)
 	errs := p.checkEntries(entries, accounts, origin)
-	var transfers []protocol.Transfer
+	var transfers []*protocol.Transfer
 	for i, entry := range entries {
 		if errs[i] == nil {
-			transfers = append(slices.Grow(transfers, len(entries)-i), entry.Transfer)
+			transfers = append(slices.Grow(transfers, len(entries)-i), &entry.Transfer)
 		}
 	}
 	if len(transfers) == 0 {

@@ -57,7 +57,7 @@ func BenchmarkBlock(b *testing.B) {
 					var batch []*Entry
 					measureStep("hash", func() { batch = NewEntries(protocol.Hash{1}, transfers) })
 					measureStep("admit", func() {
-						pool.Admit(batch, Forwarded, func(transfers []protocol.Transfer) []error { return make([]error, len(transfers)) })
+						pool.Admit(batch, Forwarded, func(transfers []*protocol.Transfer) []error { return make([]error, len(transfers)) })
 					})
 				}
 				var selected []*Entry

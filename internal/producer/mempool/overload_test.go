@@ -12,7 +12,7 @@ import (
 
 // admit returns the results of Admit and the count of transfers that it had verified.
 func (c *chain) admit(origin Origin, entries ...*Entry) (errs []error, verifiedCount int) {
-	errs = c.pool.Admit(entries, origin, func(transfers []protocol.Transfer) []error {
+	errs = c.pool.Admit(entries, origin, func(transfers []*protocol.Transfer) []error {
 		verifiedCount = len(transfers)
 		return make([]error, len(transfers))
 	})

@@ -25,3 +25,9 @@ func ComputeSignedHashes(transfers []Transfer, ids []Hash) []Hash {
 	queue.Finish()
 	return hashes
 }
+
+// VerifyReferencedTransfers is VerifyTransfers for transfers that are not contiguous in memory.
+func (e *Epoch) VerifyReferencedTransfers(transfers []*Transfer) []error {
+	_, errs := e.verifyTransfers(transfers)
+	return errs
+}
