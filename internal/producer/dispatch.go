@@ -64,6 +64,8 @@ func (p *Producer) handleProducerMessage(sender wire.Peer, message wire.Message)
 		p.handleInstanceMessage(sender, typed.GetInstanceID(), message)
 	case *wire.SealShare:
 		p.handleInstanceMessage(sender, protocol.InstanceID{Height: typed.Height, ParentHash: typed.ParentHash}, message)
+	case *wire.ProposalSelection:
+		p.handleInstanceMessage(sender, protocol.InstanceID{Height: typed.Height, ParentHash: typed.ParentHash}, message)
 	case *wire.ProposalBody:
 		p.handleInstanceMessage(sender, p.Chain.GetInstanceID(&typed.Header), message)
 	default:

@@ -20,7 +20,8 @@ func BenchmarkCodec(b *testing.B) {
 		{"shard=1KB", createShards(1000)},
 		{"shard=100KB", createShards(100_000)},
 		{"transfers=100", &wire.Transfers{Transfers: make(protocol.TransferList, 100)}},
-		{"body", &wire.ProposalBody{Descriptors: make([]protocol.Descriptor, 100), ShortIDs: make([]byte, 4000)}},
+		{"body", &wire.ProposalBody{Descriptors: make([]protocol.Descriptor, 100)}},
+		{"selection", &wire.ProposalSelection{EndIndexes: make([]byte, 400), ShortIDs: make([]byte, 4000)}},
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			b.ReportAllocs()

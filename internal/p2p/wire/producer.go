@@ -5,6 +5,8 @@ import "github.com/sitarapay/bucketchain/protocol"
 const (
 	// blockMessageSize fits the largest block with its results, descriptors, lists and named certificate.
 	blockMessageSize = protocol.MaxBlockTransactionCount*(protocol.MaxVersion3TransferSize+9) + 8<<20
+	// selectionMessageSize fits the short IDs of the largest block, its listed transfers and its end indexes.
+	selectionMessageSize = 8*protocol.MaxBlockTransactionCount + (protocol.MaxPayoutCount+protocol.MaxListedCount)*protocol.MaxVersion3TransferSize + 64<<10
 	// snapshotMessageSize fits the largest snapshot manifest or chunk.
 	snapshotMessageSize = 10 << 20
 )
@@ -28,6 +30,7 @@ func init() {
 	register[SnapshotChunkRequest](44, Urgent, smallMessageSize)
 	register[SnapshotChunk](45, Bulk, snapshotMessageSize)
 	register[Announcement](46, Urgent, mediumMessageSize)
+	register[ProposalSelection](55, Bulk, selectionMessageSize)
 }
 
 // Heartbeat tells the other producers that the sender is running, and how far it is. It is only a claim.
@@ -103,6 +106,19 @@ type Transfers struct {
 	Transfers protocol.TransferList
 }
 
+// ProposalSelection names the transfers of a block before its leader has executed them. It commits to nothing.
+type ProposalSelection struct {
+	Height     uint64
+	ParentHash protocol.Hash
+	// ID is the name by which the sender's ProposalBody refers to the selection.
+	ID protocol.Hash
+	// Listed holds the transfers that the block must begin with, and EndIndexes each bucket's end index as a big-endian uint32.
+	Listed     protocol.TransferList
+	EndIndexes []byte
+	// ShortIDs holds the big-endian mempool.Entry.ShortID of each transfer.
+	ShortIDs []byte
+}
+
 // ProposalBody holds everything that a producer needs to execute a proposed block. The header hash authenticates it.
 type ProposalBody struct {
 	Header      protocol.Header
@@ -113,9 +129,9 @@ type ProposalBody struct {
 	Lists []protocol.ListProposal
 	// BuildTimeUS is the time in microseconds from the start of building to sending, for pacing.
 	BuildTimeUS uint32
-	// ShortIDs holds the big-endian mempool.ComputeShortID of each transfer. If it is empty, Transfers holds them all.
-	ShortIDs  []byte
-	Transfers protocol.TransferList
+	// SelectionID names the sender's ProposalSelection of the block. If it is zero, Transfers holds all transfers.
+	SelectionID protocol.Hash
+	Transfers   protocol.TransferList
 }
 
 // ProposalBodyRequest asks for a ProposalBody with whole transfers.
@@ -124,17 +140,17 @@ type ProposalBodyRequest struct {
 	HeaderHash protocol.Hash
 }
 
-// MissingTransfersRequest asks for the transfers of a proposal whose short IDs the sender could not resolve.
+// MissingTransfersRequest asks for the transfers of a selection whose short IDs the sender could not resolve.
 type MissingTransfersRequest struct {
-	HeaderHash protocol.Hash
+	SelectionID protocol.Hash
 	// Indexes holds positions in the block.
 	Indexes protocol.Bitmap
 }
 
 // MissingTransfers answers a MissingTransfersRequest, in block order.
 type MissingTransfers struct {
-	HeaderHash protocol.Hash
-	Transfers  protocol.TransferList
+	SelectionID protocol.Hash
+	Transfers   protocol.TransferList
 }
 
 // ProposalPayloadRequest asks a proposer for a payload that execution does not reproduce, for a fraud proof.

@@ -191,6 +191,8 @@ func (s *Session) HandleMessage(sender wire.Peer, message wire.Message) {
 		s.handleOrdering(sender, message)
 	case *wire.SealShare:
 		s.sealer.HandleShare(sender, message)
+	case *wire.ProposalSelection:
+		s.Blocks.HandleSelection(sender, message, s.GetRound())
 	case *wire.ProposalBody:
 		s.Blocks.HandleBody(sender, message, s.GetRound())
 	}

@@ -3,6 +3,7 @@ package instance
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
@@ -28,14 +29,12 @@ func NewEarlyMessages(node *environment.Environment) *EarlyMessages {
 	return &EarlyMessages{node: node, bySender: map[wire.Peer][]earlyMessage{}}
 }
 
-// Add keeps the sender's latest messages, with at most one proposal body.
+// Add keeps the sender's latest messages, with at most one selection and one proposal body.
 func (e *EarlyMessages) Add(sender wire.Peer, height uint64, message wire.Message) {
 	buffered, limit := e.bySender[sender], maxEarlyMessages
-	if _, isBody := message.(*wire.ProposalBody); isBody {
-		buffered = slices.DeleteFunc(buffered, func(old earlyMessage) bool {
-			_, isOldBody := old.message.(*wire.ProposalBody)
-			return isOldBody
-		})
+	switch message.(type) {
+	case *wire.ProposalSelection, *wire.ProposalBody:
+		buffered = slices.DeleteFunc(buffered, func(old earlyMessage) bool { return reflect.TypeOf(old.message) == reflect.TypeOf(message) })
 	}
 	epoch := e.node.GetCurrentEpoch()
 	limit += min(int(epoch.BucketCount), epoch.GetStake(sender))

@@ -1,6 +1,7 @@
 package proposal
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"time"
@@ -11,74 +12,117 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
+	"github.com/sitarapay/bucketchain/internal/platform/prefetch"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
 	shortIDSize = 8
-	// typicalCapacityFactor is how many more typical transfers than worst-case ones fit in a payload.
-	typicalCapacityFactor = 3
+	// entryChunkSize is the count of entries whose cache misses justify one goroutine.
+	entryChunkSize = 4096
 )
 
-// draft is the immutable input of one build.
-type draft struct {
+// capacityFactors holds each attempt's limit, relative to the count of worst-case transfers that fit in the payloads.
+var capacityFactors = [...]int{3, 1, 0}
+
+// pendingProposal is the immutable input of one build.
+type pendingProposal struct {
+	startTime   time.Time
 	timestampMS uint64
 	named       *protocol.Certificate
 	lists       []protocol.ListProposal
 	limit       int
+	isCurrent   func() bool
+	onBuilt     func(protocol.Hash)
 }
 
-// Build builds a block of at least timestampMS that resolves the lists of named and has up to limit other transfers. If isCurrent
-// still holds then, it sends the body and calls onBuilt. The other producers execute it while the signed proposal and the body are synced.
+// Build builds a block of at least timestampMS that resolves the lists of named and has up to limit other transfers. While
+// isCurrent holds, it sends the selection, which the other producers execute at the same time, then the body, and calls onBuilt.
 func (s *Candidates) Build(timestampMS uint64, named *protocol.Certificate, lists []protocol.ListProposal, limit int, isCurrent func() bool, onBuilt func(protocol.Hash)) {
-	startTime := s.Loop.Now()
-	input := &draft{timestampMS: max(timestampMS, s.Parent.TimestampMS+1), named: named, lists: lists, limit: limit}
+	s.attemptBuild(&pendingProposal{
+		startTime: s.Loop.Now(), timestampMS: max(timestampMS, s.Parent.TimestampMS+1), named: named, lists: lists, limit: limit, isCurrent: isCurrent, onBuilt: onBuilt,
+	}, 0)
+}
+
+// attemptBuild selects fewer transfers after each failure, and finally only the listed ones.
+func (s *Candidates) attemptBuild(pending *pendingProposal, failureCount int) {
 	s.Loop.Go(func() func() {
-		block, shortIDs, err := s.buildBlock(input)
+		own := s.selectTransfers(pending, capacityFactors[failureCount])
 		return func() {
-			if err != nil {
-				s.Logger.Error("building a block failed", "height", s.Height, "error", err)
-			} else if isCurrent() {
-				onBuilt(s.sendOwnBlock(block, shortIDs, startTime))
+			if !pending.isCurrent() {
+				return
+			}
+			s.Loop.Go(func() func() {
+				block, err := s.buildBlock(pending, own.input)
+				return func() {
+					if err != nil {
+						s.handleBuildFailure(pending, failureCount+1, err)
+					} else if pending.isCurrent() {
+						pending.onBuilt(s.sendOwnBlock(block, own.message, pending.startTime))
+					}
+				}
+			})
+			if own.message != nil {
+				// Transfers that were admitted here must arrive before their short IDs.
+				s.ForwardTransfers()
+				s.ownSelection = own
+				s.Network.Send(own.message, s.Producers...)
 			}
 		}
 	})
 }
 
-// buildBlock runs outside the loop. It selects fewer transfers after each failure, and finally only the listed ones.
-func (s *Candidates) buildBlock(input *draft) (block *ledger.Block, shortIDs []byte, err error) {
-	listed := s.Chain.BuildListed(s.Parent, input.lists)
-	listedEntries := mempool.NewEntries(s.Chain.ID, listed)
-	capacity := int(s.Epoch.BucketCount)*s.Epoch.BucketCapacity() - len(listed)
-	for _, limit := range []int{typicalCapacityFactor * capacity, capacity, 0} {
-		entries := s.Policy.SelectTransfers(s.Height, s.Parent, listedEntries, s.Pool.Select(s.getView(), s.GetNumber(), min(limit, input.limit), listed))
-		transfers, ids := splitEntries(entries)
-		var execution *state.Execution
-		execution, err = s.Policy.ExecuteBlock(BlockInput{
-			Block: state.Block{Number: s.Parent.Number + 1, Transfers: transfers, IDs: ids, EndIndexes: s.Policy.CutBuckets(s.Epoch.Epoch, transfers), Epoch: s.Epoch.Epoch},
-			Chain: s.Chain, State: s.getView(), Height: s.Height, Parent: s.Parent, IsOwn: true, Listed: listed,
-		})
-		if err == nil {
-			header := s.Chain.NewHeader(s.Parent, input.named, s.Height, input.timestampMS, execution.Descriptors)
-			body := &blockstore.Body{Header: header, Descriptors: execution.Descriptors, Named: input.named, Lists: input.lists, Transfers: transfers}
-			return ledger.NewBlock(body, ids, execution), encodeShortIDs(entries), nil
-		}
-		if errors.Is(err, state.ErrStale) {
-			break
-		}
-		if !errors.Is(err, errOversized) {
-			s.Logger.Error("selected transfers do not make a valid block", "height", s.Height, "count", len(transfers), "error", err)
-		}
+func (s *Candidates) handleBuildFailure(pending *pendingProposal, failureCount int, err error) {
+	if failureCount == len(capacityFactors) || errors.Is(err, state.ErrStale) {
+		s.Logger.Error("building a block failed", "height", s.Height, "error", err)
+		return
 	}
-	return nil, nil, err
+	if !errors.Is(err, errOversized) {
+		s.Logger.Error("selected transfers do not make a valid block", "height", s.Height, "error", err)
+	}
+	s.attemptBuild(pending, failureCount)
+}
+
+// selectTransfers runs outside the loop. Its result has only an input, and a message unless the body will have whole transfers.
+func (s *Candidates) selectTransfers(pending *pendingProposal, capacityFactor int) *selection {
+	listed := s.Chain.BuildListed(s.Parent, pending.lists)
+	limit := min(capacityFactor*(int(s.Epoch.BucketCount)*s.Epoch.BucketCapacity()-len(listed)), pending.limit)
+	entries := s.Policy.SelectTransfers(s.Height, s.Parent, mempool.NewEntries(s.Chain.ID, listed), s.Pool.Select(s.getView(), s.GetNumber(), limit, listed))
+	transfers, ids := splitEntries(entries)
+	own := &selection{input: s.newBlockInput(transfers, ids, s.Policy.CutBuckets(s.Epoch.Epoch, transfers), listed)}
+	if own.input.IsOwn = true; len(entries) > 0 && !s.FullBodies {
+		shortIDs := encodeShortIDs(entries)
+		own.message = &wire.ProposalSelection{
+			Height: s.Height, ParentHash: s.ID.ParentHash, ID: sha256.Sum256(shortIDs), Listed: listed, ShortIDs: shortIDs,
+		}
+		own.message.EndIndexes, _ = binary.Append(nil, binary.BigEndian, own.input.EndIndexes) // Encoding cannot fail.
+	}
+	return own
+}
+
+// newBlockInput is safe for concurrent use.
+func (s *Candidates) newBlockInput(transfers []protocol.Transfer, ids []protocol.Hash, endIndexes []uint32, listed []protocol.Transfer) BlockInput {
+	return BlockInput{
+		Block: state.Block{Number: s.GetNumber(), Transfers: transfers, IDs: ids, EndIndexes: endIndexes, Epoch: s.Epoch.Epoch},
+		Chain: s.Chain, State: s.getView(), Height: s.Height, Parent: s.Parent, Listed: listed,
+	}
+}
+
+// buildBlock runs outside the loop.
+func (s *Candidates) buildBlock(pending *pendingProposal, input BlockInput) (*ledger.Block, error) {
+	execution, err := s.Policy.ExecuteBlock(input)
+	if err != nil {
+		return nil, err
+	}
+	header := s.Chain.NewHeader(s.Parent, pending.named, s.Height, pending.timestampMS, execution.Descriptors)
+	body := &blockstore.Body{Header: header, Descriptors: execution.Descriptors, Named: pending.named, Lists: pending.lists, Transfers: input.Transfers}
+	return ledger.NewBlock(body, input.IDs, execution), nil
 }
 
 func encodeShortIDs(entries []*mempool.Entry) []byte {
-	shortIDs := make([]byte, 0, shortIDSize*len(entries))
-	for _, entry := range entries {
-		shortIDs = binary.BigEndian.AppendUint64(shortIDs, entry.ShortID)
-	}
+	shortIDs := make([]byte, shortIDSize*len(entries))
+	parallel.RunEach(len(entries), entryChunkSize, func(index int) { binary.BigEndian.PutUint64(shortIDs[shortIDSize*index:], entries[index].ShortID) })
 	return shortIDs
 }
 
@@ -87,15 +131,13 @@ func newBodyMessage(body *blockstore.Body) *wire.ProposalBody {
 	return &wire.ProposalBody{Header: body.Header, Descriptors: body.Descriptors, Named: body.Named, Lists: body.Lists, Transfers: body.Transfers}
 }
 
-func (s *Candidates) sendOwnBlock(block *ledger.Block, shortIDs []byte, startTime time.Time) protocol.Hash {
+func (s *Candidates) sendOwnBlock(block *ledger.Block, selection *wire.ProposalSelection, startTime time.Time) protocol.Hash {
 	s.MarkStage(api.StageBuild)
 	hash, message := block.Body.Header.Hash(), newBodyMessage(block.Body)
 	message.BuildTimeUS = uint32(min(max(s.Loop.Now().Sub(startTime), 0), time.Minute).Microseconds())
-	if !s.FullBodies {
-		message.ShortIDs, message.Transfers = shortIDs, nil
+	if selection != nil {
+		message.SelectionID, message.Transfers = selection.ID, nil
 	}
-	// Transfers that were admitted here must arrive before their short IDs.
-	s.ForwardTransfers()
 	s.Network.Send(message, s.Producers...)
 	if s.findCandidate(hash) == nil {
 		c := s.addCandidate(hash)
@@ -107,7 +149,9 @@ func (s *Candidates) sendOwnBlock(block *ledger.Block, shortIDs []byte, startTim
 
 func splitEntries(entries []*mempool.Entry) ([]protocol.Transfer, []protocol.Hash) {
 	transfers, ids := make([]protocol.Transfer, len(entries)), make([]protocol.Hash, len(entries))
-	// Each entry is a cache miss, and the block waits for this.
-	parallel.RunEach(len(entries), 4096, func(index int) { transfers[index], ids[index] = entries[index].Transfer, entries[index].ID })
+	parallel.RunEach(len(entries), entryChunkSize, func(index int) {
+		prefetch.Load(entries[min(index+8, len(entries)-1)])
+		transfers[index], ids[index] = entries[index].Transfer, entries[index].ID
+	})
 	return transfers, ids
 }

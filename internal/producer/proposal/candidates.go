@@ -56,8 +56,8 @@ type candidate struct {
 	holders, expected []wire.Peer
 	fetchCount        int
 	nextFetch         time.Duration
-	// incomplete is the body whose missing transfers were requested.
-	incomplete *validation
+	// validation is that of the latest body.
+	validation *validation
 	accusation *accusation
 }
 
@@ -82,7 +82,11 @@ type Candidates struct {
 	proposals []ordering.Message
 	// nextEagerRound is the lowest round whose leader's body may be executed before its signed proposal arrives.
 	nextEagerRound int32
-	hasDecision    bool
+	// selections holds each other producer's latest selection. nextSelectionRound is to them what nextEagerRound is to bodies.
+	selections         map[wire.Peer]*selection
+	ownSelection       *selection
+	nextSelectionRound int32
+	hasDecision        bool
 	// sealed is the header that was passed to RequireSealed, or nil.
 	sealed *protocol.SealedHeader
 }
@@ -91,7 +95,8 @@ type Candidates struct {
 func New(instance *instance.Instance, services *Services, events Events) *Candidates {
 	return &Candidates{
 		Instance: instance, Services: services, events: events,
-		offers: map[wire.Peer]*wire.ProposalBody{}, proposals: make([]ordering.Message, len(instance.Epoch.Producers)),
+		offers: map[wire.Peer]*wire.ProposalBody{}, selections: map[wire.Peer]*selection{},
+		proposals: make([]ordering.Message, len(instance.Epoch.Producers)),
 	}
 }
 
@@ -150,8 +155,9 @@ func (s *Candidates) IsExecuting() bool {
 
 // Release frees the blocks of an instance that has ended, which its timers would keep reachable.
 func (s *Candidates) Release() {
-	s.candidates = nil
+	s.candidates, s.ownSelection = nil, nil
 	clear(s.offers)
+	clear(s.selections)
 }
 
 func (s *Candidates) isSealed(c *candidate) bool {
@@ -267,7 +273,7 @@ func (s *Candidates) reportValidity(c *candidate) {
 
 // acceptCandidate runs once block is executed and durable.
 func (s *Candidates) acceptCandidate(c *candidate, block *ledger.Block) {
-	c.phase, c.Block, c.Parent, c.accusation = phaseValid, block, s.Parent, nil
+	c.phase, c.Block, c.Parent, c.validation, c.accusation = phaseValid, block, s.Parent, nil, nil
 	s.MarkStage(api.StageBuild)
 	s.reportValidity(c)
 	s.Loop.Go(func() func() {

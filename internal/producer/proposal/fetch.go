@@ -18,10 +18,14 @@ func (s *Candidates) HandleBody(sender wire.Peer, body *wire.ProposalBody, round
 		return
 	}
 	s.offers[sender] = body
-	if s.Epoch.GetProducerIndex(sender) == s.GetLeaderIndex(round) && round >= s.nextEagerRound {
+	if s.isLeader(sender, round) && round >= s.nextEagerRound {
 		s.nextEagerRound = round + 1
 		s.requireCandidate(hash, sender)
 	}
+}
+
+func (s *Candidates) isLeader(producer wire.Peer, round int32) bool {
+	return s.Epoch.GetProducerIndex(producer) == s.GetLeaderIndex(round)
 }
 
 func (s *Candidates) acceptBody(c *candidate, sender wire.Peer, body *wire.ProposalBody) {
@@ -97,17 +101,7 @@ func (s *Candidates) HandleMessage(sender wire.Peer, message wire.Message) {
 	case *wire.ProposalPayload:
 		s.handleProposalPayload(sender, message)
 	case *wire.MissingTransfersRequest:
-		if block := s.GetExecuted(message.HeaderHash); block != nil {
-			s.Serve(sender, func() (wire.Message, error) {
-				answer := &wire.MissingTransfers{HeaderHash: message.HeaderHash}
-				for index := range block.Body.Transfers {
-					if message.Indexes.Has(uint32(index)) {
-						answer.Transfers = append(answer.Transfers, block.Body.Transfers[index])
-					}
-				}
-				return answer, nil
-			})
-		}
+		s.serveMissingTransfers(sender, message)
 	case *wire.ProposalPayloadRequest:
 		if block := s.GetExecuted(message.HeaderHash); block != nil && message.Bucket < s.Epoch.BucketCount {
 			s.Serve(sender, func() (wire.Message, error) {

@@ -1,20 +1,17 @@
 package proposal
 
 import (
-	"encoding/binary"
+	"errors"
 	"fmt"
-	"time"
 
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/protocol"
 )
-
-// maxIntakeWait bounds the wait for forwarded transfers that are being verified, before they are fetched instead.
-const maxIntakeWait = 50 * time.Millisecond
 
 // validation is the check of one body. One job at a time uses it.
 type validation struct {
@@ -24,45 +21,59 @@ type validation struct {
 	isSealed bool
 	// context is nil if the body has no named certificate, or is not the header's.
 	context *protocol.BlockContext
-	// entries is parallel to the block's transfers. missing holds the indexes of its nil elements.
-	entries             []*mempool.Entry
-	missing, unverified []int
-	hasWaitedForIntake  bool
-	// body and ids are set once no transfer is missing.
-	body *blockstore.Body
-	ids  []protocol.Hash
+	// selection is that of a body without whole transfers, or nil if its source has sent none.
+	selection *selection
+	// body and ids are set once no transfer is missing. unverified is for BlockInput, if there is no selection.
+	body       *blockstore.Body
+	ids        []protocol.Hash
+	unverified []int
+}
+
+func (v *validation) isCompact() bool { return v.message.SelectionID != protocol.Hash{} }
+
+func (v *validation) setTransfers(transfers []protocol.Transfer, ids []protocol.Hash) {
+	message := v.message
+	v.body, v.ids = &blockstore.Body{Header: message.Header, Descriptors: message.Descriptors, Named: message.Named, Lists: message.Lists, Transfers: transfers}, ids
 }
 
 // startValidation checks the body of c, whose header has the hash of c.
 func (s *Candidates) startValidation(c *candidate, source wire.Peer, message *wire.ProposalBody) {
-	header := message.Header
-	c.header, c.incomplete = &header, nil
+	header, v := message.Header, &validation{source: source, message: message, isSealed: s.isSealed(c)}
+	if v.isCompact() {
+		v.selection = s.selections[source]
+	}
+	c.header, c.validation, c.phase = &header, v, phaseExecuting
 	s.events.OnHeader()
-	v := &validation{source: source, message: message, isSealed: s.isSealed(c)}
-	s.runValidationStep(c, v, func() error {
+	s.Loop.Go(func() func() {
 		if err := s.checkOutline(v); err != nil {
-			return err
+			return func() { s.rejectBody(c, v, err) }
 		}
-		s.resolveTransfers(v)
-		return nil
+		if v.isCompact() {
+			return func() { s.followSelection(c, v) }
+		}
+		s.hashTransfers(v)
+		return func() { s.executeAndStore(c, v) }
 	})
 }
 
-// runValidationStep runs step outside the loop, and then obtains the missing transfers or executes the block.
-func (s *Candidates) runValidationStep(c *candidate, v *validation, step func() error) {
-	c.phase = phaseExecuting
-	s.Loop.Go(func() func() {
-		if err := step(); err != nil {
-			return func() { s.rejectBody(c, v, err) }
-		}
-		if len(v.missing) > 0 {
-			return func() { s.obtainMissingTransfers(c, v) }
-		}
-		message := v.message
-		v.body = &blockstore.Body{Header: message.Header, Descriptors: message.Descriptors, Named: message.Named, Lists: message.Lists}
-		v.body.Transfers, v.ids = splitEntries(v.entries)
-		return func() { s.executeAndStore(c, v) }
-	})
+// followSelection continues v once its selection is resolved, unless another body has replaced it meanwhile.
+func (s *Candidates) followSelection(c *candidate, v *validation) {
+	x := v.selection
+	if c.validation != v {
+		return
+	}
+	switch c.phase = phaseExecuting; x.phase {
+	case selectionStored:
+		s.startSelection(x)
+	case selectionResolving:
+	case selectionFetching:
+		s.waitForPeer(c)
+	case selectionExecuting, selectionExecuted:
+		v.setTransfers(x.input.Transfers, x.input.IDs)
+		s.executeAndStore(c, v)
+		return
+	}
+	x.waiters = append(x.waiters, func() { s.followSelection(c, v) })
 }
 
 // checkOutline checks everything but the transfers, the named certificate's signatures and the header's position in the chain.
@@ -85,7 +96,10 @@ func (s *Candidates) checkOutline(v *validation) (err error) {
 	if count > protocol.MaxBlockTransactionCount {
 		return fmt.Errorf("%w: %d transactions", protocol.ErrInvalid, count)
 	}
-	if len(message.ShortIDs) != shortIDSize*count && (len(message.ShortIDs) > 0 || len(message.Transfers) != count) {
+	if v.isCompact() && (v.selection == nil || v.context == nil || !v.selection.matchesBody(message, v.context)) {
+		return errNoSelection
+	}
+	if !v.isCompact() && len(message.Transfers) != count {
 		return fmt.Errorf("%w: the body does not have %d transfers", protocol.ErrUncommitted, count)
 	}
 	return nil
@@ -104,72 +118,19 @@ func findBrokenJoin(header *protocol.Header, descriptors []protocol.Descriptor) 
 	return -1
 }
 
-// resolveTransfers fills entries. A transfer is verified if the mempool holds exactly its bytes.
-func (s *Candidates) resolveTransfers(v *validation) {
-	if len(v.message.ShortIDs) == 0 {
-		v.entries = mempool.NewEntries(s.Chain.ID, v.message.Transfers)
-		for index, entry := range v.entries {
-			if known := s.Pool.Get(entry.ID); known == nil || known.Transfer != entry.Transfer {
-				v.unverified = append(v.unverified, index)
-			}
-		}
-		return
+// hashTransfers takes the whole transfers of a body. One is verified if the mempool holds exactly its bytes.
+func (s *Candidates) hashTransfers(v *validation) {
+	entries := mempool.NewEntries(s.Chain.ID, v.message.Transfers)
+	shortIDs, ids := make([]uint64, len(entries)), make([]protocol.Hash, len(entries))
+	for index, entry := range entries {
+		shortIDs[index], ids[index] = entry.ShortID, entry.ID
 	}
-	shortIDs := make([]uint64, len(v.message.ShortIDs)/shortIDSize)
-	for index := range shortIDs {
-		shortIDs[index] = binary.BigEndian.Uint64(v.message.ShortIDs[index*shortIDSize:])
-	}
-	v.entries, v.missing = s.Pool.GetByShortIDs(shortIDs), nil
-	if v.context != nil {
-		// A pool quorum verified the listed transfers before a certificate could name them.
-		for index, entry := range mempool.NewEntries(s.Chain.ID, v.context.Listed) {
-			if index < len(shortIDs) && entry.ShortID == shortIDs[index] {
-				v.entries[index] = entry
-			}
+	for index, known := range s.Pool.GetByShortIDs(shortIDs) {
+		if known == nil || known.Transfer != entries[index].Transfer {
+			v.unverified = append(v.unverified, index)
 		}
 	}
-	for index, entry := range v.entries {
-		if entry == nil {
-			v.missing = append(v.missing, index)
-		}
-	}
-}
-
-func (s *Candidates) obtainMissingTransfers(c *candidate, v *validation) {
-	if !v.hasWaitedForIntake {
-		v.hasWaitedForIntake = true
-		// A join of 1 runs its callback on the first of the two calls.
-		resolveAgain := s.Loop.Guard(eventloop.NewJoin(1, func() {
-			s.runValidationStep(c, v, func() error { s.resolveTransfers(v); return nil })
-		}))
-		s.Loop.After(maxIntakeWait, resolveAgain)
-		s.AfterQueuedTransfers(resolveAgain)
-		return
-	}
-	indexes := protocol.NewBitmap(len(v.entries))
-	for _, index := range v.missing {
-		indexes.Set(uint32(index))
-	}
-	c.incomplete = v
-	s.waitForPeer(c)
-	s.Counters.fetchedTransfers.Add(float64(len(v.missing)))
-	s.Network.Send(&wire.MissingTransfersRequest{HeaderHash: c.hash, Indexes: indexes}, v.source)
-}
-
-func (s *Candidates) handleMissingTransfers(sender wire.Peer, message *wire.MissingTransfers) {
-	c := s.findCandidate(message.HeaderHash)
-	if !s.IsOpen() || c == nil || c.incomplete == nil || c.incomplete.source != sender || len(message.Transfers) != len(c.incomplete.missing) {
-		return
-	}
-	v := c.incomplete
-	c.incomplete = nil
-	s.runValidationStep(c, v, func() error {
-		for position, entry := range mempool.NewEntries(s.Chain.ID, message.Transfers) {
-			v.entries[v.missing[position]] = entry
-		}
-		v.unverified, v.missing = v.missing, nil
-		return nil
-	})
+	v.setTransfers(v.message.Transfers, ids)
 }
 
 // storeBody syncs body, and then runs onDurable if the instance is open.
@@ -190,14 +151,19 @@ func (s *Candidates) executeAndStore(c *candidate, v *validation) {
 	})
 	isNamedVerified := s.IsCertificateVerified(v.body.Header.ParentCertificateHash)
 	s.storeBody(v.body, finish)
-	s.Loop.Go(func() func() {
+	execute := func() func() {
 		if v.context == nil {
 			block, err = ledger.ExecuteSealed(s.Epoch.Epoch, s.getView(), v.body, v.ids)
 		} else {
 			block, err = s.executeProposal(v, isNamedVerified)
 		}
 		return finish
-	})
+	}
+	if x := v.selection; x != nil && x.phase != selectionExecuted {
+		x.waiters = append(x.waiters, func() { s.Loop.Go(execute) })
+	} else {
+		s.Loop.Go(execute)
+	}
 }
 
 // executeProposal makes every check that hosts will make, but for the timestamp. It reads only immutable fields of s.
@@ -214,10 +180,7 @@ func (s *Candidates) executeProposal(v *validation, isNamedVerified bool) (*ledg
 			return nil, err
 		}
 	}
-	execution, err := s.Policy.ExecuteBlock(BlockInput{
-		Block: ledger.NewStateBlock(s.Epoch.Epoch, body, v.ids), Chain: s.Chain, State: s.getView(), Height: s.Height, Parent: s.Parent,
-		Listed: v.context.Listed, Unverified: v.unverified,
-	})
+	execution, err := s.executeTransfers(v)
 	if err != nil {
 		return nil, err
 	}
@@ -227,13 +190,29 @@ func (s *Candidates) executeProposal(v *validation, isNamedVerified bool) (*ledg
 	return ledger.NewBlock(body, v.ids, execution), nil
 }
 
+// executeTransfers takes the result of v's selection, which is executed, or else executes the whole transfers.
+func (s *Candidates) executeTransfers(v *validation) (*state.Execution, error) {
+	if v.selection != nil {
+		return v.selection.execution, v.selection.err
+	}
+	input := s.newBlockInput(v.body.Transfers, v.ids, ledger.NewStateBlock(s.Epoch.Epoch, v.body, nil).EndIndexes, v.context.Listed)
+	input.Unverified = v.unverified
+	return s.Policy.ExecuteBlock(input)
+}
+
 // rejectBody calls the block invalid only if its proposer sent whole transfers: short IDs can be made to collide.
 func (s *Candidates) rejectBody(c *candidate, v *validation, err error) {
-	s.Logger.Warn("rejected a proposal body", "height", s.Height, "hash", c.hash, "source", v.source, "error", err)
+	lacksSelection := errors.Is(err, errNoSelection)
+	if !lacksSelection {
+		s.Logger.Warn("rejected a proposal body", "height", s.Height, "hash", c.hash, "source", v.source, "error", err)
+	}
 	s.waitForPeer(c)
-	if len(v.message.ShortIDs) > 0 && v.body != nil && c.fetchCount == 0 {
+	if c.validation = nil; (lacksSelection || v.isCompact() && v.body != nil) && c.fetchCount == 0 {
 		c.fetchCount++
 		s.requestBody(c, v.source)
+		return
+	}
+	if lacksSelection {
 		return
 	}
 	s.Counters.rejectedBodies.Inc()
