@@ -41,7 +41,7 @@ func TestSelectionOfManyRangesHoldsTheOldestInKeyOrder(t *testing.T) {
 	}
 }
 
-func TestEntriesHaveTheScalarHashesAndShortIDsCoverEverySignature(t *testing.T) {
+func TestEntriesHaveTheScalarHashesAndDistinctShortIDs(t *testing.T) {
 	chainID, transfers := protocol.Hash{1}, make([]protocol.Transfer, 40)
 	for i := range transfers {
 		transfers[i] = makeTransfer(i/4, 0, 0)
