@@ -85,6 +85,41 @@ func BenchmarkExecute(b *testing.B) {
 	})
 }
 
+// BenchmarkExecuteSegments executes 200,000 transfers in 100 buckets as consecutive segments, each sorted by itself, as a
+// leader would that executes during the interval. It reports the last segment's time, which such a block still waits for.
+func BenchmarkExecuteSegments(b *testing.B) {
+	const count = 200_000
+	s, load := buildLargeState(), newWorkload(*accountCount, true)
+	for _, segmentCount := range []int{1, 4, 20, 100} {
+		b.Run(fmt.Sprintf("segments=%d", segmentCount), func(b *testing.B) {
+			var totalTime, lastTime time.Duration
+			var payloadSize int
+			for b.Loop() {
+				var changes []*ChangeSet
+				view := s.NewView(nil)
+				for segment := range segmentCount {
+					block := makeBlock(s.number+1+uint64(segment), sortBySenderKey(load.makeTransfers(count/segmentCount)), 100/segmentCount)
+					start := time.Now()
+					execution := must(view.Execute(block))
+					if totalTime += time.Since(start); segment == segmentCount-1 {
+						lastTime += time.Since(start)
+					}
+					for _, payload := range execution.Payloads {
+						payloadSize += len(payload)
+					}
+					view, changes = s.NewView(execution.Changes), append(changes, execution.Changes)
+				}
+				for _, change := range changes {
+					must(0, s.Commit(change))
+				}
+			}
+			b.ReportMetric(totalTime.Seconds()*1000/float64(b.N), "total-ms")
+			b.ReportMetric(lastTime.Seconds()*1000/float64(b.N), "last-ms")
+			b.ReportMetric(float64(payloadSize)/float64(count*b.N), "B/transfer")
+		})
+	}
+}
+
 // BenchmarkVerifyMultiproof times a host's trie work for one bucket: the proof's verification and the next root.
 func BenchmarkVerifyMultiproof(b *testing.B) {
 	runWorkloads(b, func(b *testing.B, s *State, load *workload, count int) {

@@ -21,10 +21,10 @@ const (
 	shortIDSize = 8
 	// entryChunkSize is the count of entries whose cache misses justify one goroutine.
 	entryChunkSize = 4096
+	// typicalPayloadSize is the payload bytes of a typical transfer in a small bucket. In a large one it takes under half of that.
+	typicalPayloadSize = 1365
+	buildAttemptCount  = 3
 )
-
-// capacityFactors holds each attempt's limit, relative to the count of worst-case transfers that fit in the payloads.
-var capacityFactors = [...]int{3, 1, 0}
 
 // pendingProposal is the immutable input of one build.
 type pendingProposal struct {
@@ -45,10 +45,17 @@ func (s *Candidates) Build(timestampMS uint64, named *protocol.Certificate, list
 	}, 0)
 }
 
-// attemptBuild selects fewer transfers after each failure, and finally only the listed ones.
+// computeSelectionLimit returns the count of other transfers that fit behind listedCount listed ones: typical transfers at
+// first, worst-case ones after a failed build, and finally none.
+func computeSelectionLimit(parameters *protocol.Parameters, listedCount, failureCount int) int {
+	capacity := parameters.BucketCapacity()
+	freeCount := int(parameters.BucketCount)*capacity - listedCount
+	return [buildAttemptCount]int{freeCount * int(parameters.MaxPayloadSize/typicalPayloadSize) / capacity, freeCount, 0}[failureCount]
+}
+
 func (s *Candidates) attemptBuild(pending *pendingProposal, failureCount int) {
 	s.Loop.Go(func() func() {
-		own := s.selectTransfers(pending, capacityFactors[failureCount])
+		own := s.selectTransfers(pending, failureCount)
 		return func() {
 			if !pending.isCurrent() {
 				return
@@ -74,7 +81,7 @@ func (s *Candidates) attemptBuild(pending *pendingProposal, failureCount int) {
 }
 
 func (s *Candidates) handleBuildFailure(pending *pendingProposal, failureCount int, err error) {
-	if failureCount == len(capacityFactors) || errors.Is(err, state.ErrStale) {
+	if failureCount == buildAttemptCount || errors.Is(err, state.ErrStale) {
 		s.Logger.Error("building a block failed", "height", s.Height, "error", err)
 		return
 	}
@@ -85,9 +92,9 @@ func (s *Candidates) handleBuildFailure(pending *pendingProposal, failureCount i
 }
 
 // selectTransfers runs outside the loop. Its result has only an input, and a message unless the body will have whole transfers.
-func (s *Candidates) selectTransfers(pending *pendingProposal, capacityFactor int) *selection {
+func (s *Candidates) selectTransfers(pending *pendingProposal, failureCount int) *selection {
 	listed := s.Chain.BuildListed(s.Parent, pending.lists)
-	limit := min(capacityFactor*(int(s.Epoch.BucketCount)*s.Epoch.BucketCapacity()-len(listed)), pending.limit)
+	limit := min(computeSelectionLimit(&s.Epoch.Parameters, len(listed), failureCount), pending.limit)
 	entries := s.Policy.SelectTransfers(s.Height, s.Parent, mempool.NewEntries(s.Chain.ID, listed), s.Pool.Select(s.getView(), s.GetNumber(), limit, listed))
 	transfers, ids := splitEntries(entries)
 	own := &selection{input: s.newBlockInput(transfers, ids, s.Policy.CutBuckets(s.Epoch.Epoch, transfers), listed)}
