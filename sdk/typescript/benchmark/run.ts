@@ -19,6 +19,8 @@ var console = { log: print, error: print };
 var TextEncoder = function () { this.encode = function (text) { return Uint8Array.from(text, function (c) { return c.charCodeAt(0); }); }; };
 var AbortController = function () { var listeners = [], signal = (this.signal = { addEventListener: function (_, listener) { listeners.push(listener); } }); this.abort = function () { signal.aborted = true; listeners.splice(0).forEach(function (listener) { listener(); }); }; };
 var performance = Date;
+var setImmediateTimeout = setTimeout; // the command ignores the delay, so a request would time out at once
+setTimeout = function (callback, delayMs) { return delayMs > 0 ? -1 : setImmediateTimeout(callback, 0); };
 `;
 
 const BLST_PATH = createRequire(import.meta.url).resolve('@chainsafe/blst');

@@ -1,11 +1,12 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { verifyCertificateAnswer } from '../src/client/answers.ts';
 import { getElement } from '../src/errors.ts';
 import { applyEpochProof, Certificate, encode, EpochProof, MemoryStorage, Receipt, verifyGenesis, Wallet, type KeyValueStorage, type Transfer } from '../src/node.ts';
 import { buildMessage, computeTransferId, hashTagged, ZERO_HASH } from '../src/protocol/hashes.ts';
 import { EpochRecord } from '../src/protocol/structures.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
-import { buildRefusal, encodeField, MockNetwork } from './support/mock-network.ts';
+import { buildRefusal, encodeField, MockNetwork, neverRespond } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner, INITIAL_BALANCE, TestChain, type TestChainOptions } from './support/test-chain.ts';
 
 const REQUEST = { idempotencyKey: 'order', recipient: getTestAddress(9), amount: 10n };
@@ -73,17 +74,42 @@ test('an endpoint that withholds, repeats or alters proofs is passed over', asyn
   }
 });
 
-test('an endpoint that names an epoch which nobody proves is asked last afterwards', async (context) => {
+test('neither a read nor an abort waits for the search for a false epoch', async () => {
   const network = createNetwork(1);
-  const { certificate } = network.latestBlock;
-  network.behaviors.producer0 = ({ path }) => (path.includes('certificates') ? Response.json({ certificate: encodeField(Certificate, { ...certificate, header: { ...certificate.header, registryHash: ZERO_HASH } }) }) : undefined);
-  const client = await network.openClient();
+  const client = await network.openClient({ requestTimeoutMs: 3_600_000 });
   await client.getLatestBlock();
-  const laterMs = performance.now() + 60_000;
-  context.mock.method(performance, 'now', () => laterMs);
-  network.requestLog.length = 0;
+  const [{ certificate }, controller] = [network.latestBlock, new AbortController()];
+  const falseCertificate = encodeField(Certificate, { ...certificate, header: { ...certificate.header, registryHash: ZERO_HASH } });
+  const searchSignals: (AbortSignal | null | undefined)[] = [];
+  let onSearch = (): void => undefined;
+  network.behaviors.producer0 = network.behaviors.producer1 = (request) => {
+    if (request.path === '/v1/certificates/1' || network.requestLog.at(-1) === 'producer0/v1/certificates/latest') return Response.json({ certificate: falseCertificate });
+    if (request.path !== '/v1/epochs') return undefined;
+    searchSignals.push(request.signal);
+    onSearch();
+    return neverRespond(request);
+  };
+  assert.equal((await client.getLatestBlock()).header.number, network.latestBlock.certificate.header.number);
+  onSearch = () => controller.abort();
+  await assert.rejects(client.requestAny([client.producers], async (endpoint, options) => verifyCertificateAnswer(client.verifier, await endpoint.requestJson('/v1/certificates/1'), options), { signal: controller.signal }), { code: 'unavailable' });
+  assert.ok(searchSignals.length >= 2 && searchSignals.every((signal) => signal?.aborted));
+});
+
+test('30 epochs that each replace 1% of 20,000 checkers download under 1 MB', async () => {
+  const network = createNetwork(1, { checkerCount: 20_000, bucketCount: 100 });
+  const indexes = Array.from({ length: 200 }, (_, index) => 100 * index);
+  let downloadSize = 0;
+  const client = await network.openClient({ fetch: async (url, init) => {
+    const response = await network.fetch(url, init);
+    downloadSize += (await response.clone().arrayBuffer()).byteLength;
+    return response;
+  }, producerUrls: ['http://producer0.invalid'], checkerUrls: [] });
   await client.getLatestBlock();
-  assert.deepEqual(network.requestLog, ['producer1/v1/certificates/latest']);
+  for (let count = 0; count < 30; count++) network.addEpoch({ removed: indexes.map((index) => index + count), added: indexes.map((index) => index + 50) });
+  downloadSize = 0;
+  await client.getLatestBlock();
+  assert.equal((await new Wallet(client, getTestSigner(0)).send(REQUEST)).state, 'final');
+  assert.ok(client.chain.epochs.length === 32 && downloadSize < 1_000_000, `${downloadSize} bytes`);
 });
 
 test('signed records that break a rule are refused', () => {

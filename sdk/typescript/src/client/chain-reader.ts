@@ -73,7 +73,7 @@ export class ChainReader {
   /** Returns the final block with `number`, if an endpoint retains it. */
   getBlock(number: bigint, signal?: AbortSignal): Promise<FinalBlock> {
     return this.requestAny([this.producers, this.checkers], async (endpoint, options) => {
-      const block = await verifyCertificateAnswer(this.verifier, await endpoint.requestJson(`/v1/certificates/${number}`, options));
+      const block = await verifyCertificateAnswer(this.verifier, await endpoint.requestJson(`/v1/certificates/${number}`, options), options);
       requireValid(block.header.number === number, `the certificate is of number ${block.header.number}, expected ${number}`);
       return block;
     }, { signal });

@@ -94,6 +94,8 @@ export interface RequestOptions {
   onDownload?: (downloadMs: number) => void;
   /** Receives the duration of a request with a 2xx response. */
   onAnswer?: (durationMs: number) => void;
+  /** Called when the verification of an answer waits for the proof of an epoch. `signal` also ends that wait. */
+  onEpochSearch?: () => void;
 }
 
 /** One node's HTTP API. */

@@ -6,12 +6,19 @@ import { decodeField, getArrayField, getField, isEndpointFault, type Endpoint, t
 import type { EpochStore } from './epoch-store.ts';
 import { requestWithFailover, type EndpointPool } from './failover.ts';
 import { isStorageFull } from './storage.ts';
-import { HedgeTimer, sleep } from './timers.ts';
+import { createDeadline, HedgeTimer, sleep, waitForAbort } from './timers.ts';
 
 /** At most 250 KB at 20,000 checkers, which arrive within the timeout at 128 kbit/s even if `fetch` cannot stream. */
 const PAGE_LENGTH = 8;
 const MAX_PAGE_LENGTH = 64;
 const PAGE_REQUEST_OPTIONS = { maxSize: 4 << 20, extraTimeoutMs: 10_000, maxDownloadMs: 20_000 };
+
+/** It is cancelled once no call waits for it. */
+interface Search {
+  result: Promise<void>;
+  waiterCount: number;
+  cancel: () => void;
+}
 
 /** Extends a chain with the epochs that the storage holds or an endpoint proves. */
 export class EpochTracker {
@@ -21,7 +28,7 @@ export class EpochTracker {
   private readonly pools: EndpointPool[];
   private readonly hedgeTimer = new HedgeTimer(2000, 1000, 2);
   /** By the epoch hash that each seeks, so that a search for a false one delays no other. */
-  private readonly searches = new Map<Hex, Promise<void>>();
+  private readonly searches = new Map<Hex, Search>();
 
   constructor(chain: Chain, store: EpochStore, pools: EndpointPool[]) {
     this.chain = chain;
@@ -29,13 +36,22 @@ export class EpochTracker {
     this.pools = pools;
   }
 
-  /** Adds the epochs up to that of `header`, if the chain lacks it. A failure leaves it unknown, and is no error. */
-  async fetchEpochOf(header: Header): Promise<void> {
+  /** Adds the epochs up to that of `header`, if the chain lacks it. A failure or an abort leaves it unknown, and is no error. */
+  async fetchEpochOf(header: Header, { signal, onEpochSearch }: RequestOptions): Promise<void> {
     if (!hasUnknownEpoch(this.chain, header)) return;
-    const hash = header.registryHash;
-    const search = this.searches.get(hash) ?? this.searchEpoch(hash).finally(() => this.searches.delete(hash));
-    this.searches.set(hash, search);
-    await search;
+    onEpochSearch?.();
+    const [hash, wait] = [header.registryHash, createDeadline(Infinity, signal)];
+    const search = this.searches.get(hash) ?? this.startSearch(hash);
+    search.waiterCount++;
+    try {
+      await Promise.race([search.result, waitForAbort(wait.signal)]);
+    } finally {
+      wait.cancel();
+      if (--search.waiterCount === 0) {
+        search.cancel();
+        this.searches.delete(hash);
+      }
+    }
   }
 
   /** Adds every later epoch that `endpoint` proves. */
@@ -48,12 +64,19 @@ export class EpochTracker {
     }
   }
 
-  private async searchEpoch(hash: Hex): Promise<void> {
+  private startSearch(hash: Hex): Search {
+    const { signal, cancel } = createDeadline(Infinity);
+    const search = { result: this.searchEpoch(hash, signal), waiterCount: 0, cancel };
+    this.searches.set(hash, search);
+    return search;
+  }
+
+  private async searchEpoch(hash: Hex, signal: AbortSignal): Promise<void> {
     const isKnown = () => this.chain.epochs.some((epoch) => epoch.hash === hash);
     const stored = await this.store.loadEpochs(this.chain);
     if (stored.epochs.length > this.chain.epochs.length) this.chain = stored;
     if (isKnown()) return;
-    await requestWithFailover(this.pools, (endpoint, options) => this.fetchEpochs(endpoint, options), { isSufficient: isKnown, hedgeTimer: this.hedgeTimer }).catch((error: unknown) => {
+    await requestWithFailover(this.pools, (endpoint, options) => this.fetchEpochs(endpoint, options), { isSufficient: isKnown, hedgeTimer: this.hedgeTimer, signal }).catch((error: unknown) => {
       if (!isEndpointFault(error)) throw error;
     });
   }

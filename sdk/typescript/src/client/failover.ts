@@ -1,13 +1,13 @@
 import { BucketchainError, hasErrorCode } from '../errors.ts';
 import { EndpointError, isEndpointFault, type Endpoint, type RequestOptions } from './endpoint.ts';
-import { createDeadline, sleepExtensibly, waitForAbort, type HedgeTimer } from './timers.ts';
+import { createDeadline, sleep, sleepExtensibly, waitForAbort, type HedgeTimer } from './timers.ts';
 
 /** The most endpoints of one pool that a read tries, which bounds its duration when many are down. */
 const MAX_ATTEMPT_COUNT = 8;
 /** How long a failure or an overdue answer keeps an endpoint behind the others. */
 const PENALTY_MS = 10_000;
-/** The same for a block of an epoch that no endpoint proves. The search for that proof delays a read by up to a timeout. */
-const UNKNOWN_EPOCH_PENALTY_MS = 600_000;
+/** How long an answer may wait for the proof of its epoch before the next endpoint is asked too. It doubles with each attempt. */
+const EPOCH_SEARCH_DELAY_MS = 500;
 
 /** The endpoints of one role. */
 export type EndpointPool = Endpoint[];
@@ -18,7 +18,7 @@ export function shuffleEndpoints(endpoints: Endpoint[]): EndpointPool {
 }
 
 export function penalizeEndpoint(endpoint: Endpoint): void {
-  endpoint.penaltyEndMs = Math.max(endpoint.penaltyEndMs, performance.now() + PENALTY_MS);
+  endpoint.penaltyEndMs = performance.now() + PENALTY_MS;
 }
 
 /** Returns the endpoints to try for one request, with the most recent failure last. */
@@ -67,16 +67,15 @@ export async function requestWithFailover<T>(pools: EndpointPool[], request: End
   const failures: BucketchainError[] = [];
   const results: { sufficient?: { value: T }; last?: { value: T }; fatal?: { error: unknown } } = {};
   const answeredEndpoints = new Set<Endpoint>();
-  const attemptRequest = async (endpoint: Endpoint, onDownload: RequestOptions['onDownload']) => {
+  const attemptRequest = async (endpoint: Endpoint, callbacks: Pick<RequestOptions, 'onDownload' | 'onEpochSearch'>) => {
     const onAnswer = (durationMs: number) => {
       answeredEndpoints.add(endpoint);
       hedgeTimer?.observeDuration(durationMs);
     };
     try {
-      results.last = { value: await request(endpoint, { signal: scope.signal, onAnswer, onDownload }) };
+      results.last = { value: await request(endpoint, { signal: scope.signal, onAnswer, ...callbacks }) };
       if (isSufficient(results.last.value)) results.sufficient ??= results.last;
     } catch (error) {
-      if (hasErrorCode(error, 'unknown_epoch')) endpoint.penaltyEndMs = performance.now() + UNKNOWN_EPOCH_PENALTY_MS;
       if (isEndpointFault(error)) failures.push(error.message.startsWith(endpoint.url) ? error : new BucketchainError(error.code, `${endpoint.url}: ${error.message}`));
       else results.fatal ??= { error };
     }
@@ -88,7 +87,10 @@ export async function requestWithFailover<T>(pools: EndpointPool[], request: End
     const delayMs = hedgeTimer ? hedgeTimer.delayMs * hedgeTimer.growthFactor ** attempts.length : Infinity;
     // A second download would only share the link with one whose bytes are arriving.
     let extraDelayMs = 0;
-    attempts.push(attemptRequest(endpoint, (downloadMs) => (extraDelayMs = downloadMs)).finally(turn.cancel));
+    // Only this endpoint may claim that epoch.
+    const searchDelayMs = EPOCH_SEARCH_DELAY_MS * 2 ** attempts.length;
+    const onEpochSearch = () => void sleep(searchDelayMs, turn.signal).then(turn.cancel);
+    attempts.push(attemptRequest(endpoint, { onDownload: (downloadMs) => (extraDelayMs = downloadMs), onEpochSearch }).finally(turn.cancel));
     await sleepExtensibly(() => delayMs + extraDelayMs, turn.signal);
     // The time to verify an answer is not the endpoint's.
     if (answeredEndpoints.has(endpoint)) await waitForAbort(turn.signal);

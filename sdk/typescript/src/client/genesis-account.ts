@@ -30,7 +30,7 @@ export async function requestGenesisCheckpoint(client: ChainReader, address: Add
     return await client.requestAny([client.producers], async (endpoint, options) => {
       // A gateway forwards only a few of these requests at a time.
       const json = await retryRequest(() => endpoint.requestJson(`/v1/genesis/accounts/${convertAddressToHex(address)}`, options), ({ status }) => status === 429, options.signal);
-      const account = await verifyAccountAnswer(client.verifier, json, address, 0n);
+      const account = await verifyAccountAnswer(client.verifier, json, address, 0n, options);
       requireValid(account.number === 0n, `the account is of number ${account.number}, expected 0`);
       return { ...getCheckpoint(account), timestampMs: getGenesisTimestampMs(client.chain) };
     }, { hedgeTimer: client.historyTimer, needsEveryEndpoint: true, signal });

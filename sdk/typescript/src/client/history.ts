@@ -76,7 +76,7 @@ export async function readHistoryPage(verifier: Verifier, endpoint: Endpoint, ad
   const receipts: VerifiedReceipt[] = [];
   // A listed transfer may be skipped in several blocks, but has at most one other result.
   for (const unverified of page.filter(({ proof }) => proof.result !== 'skipped' && isSelected(proof.transfer))) {
-    const receipt = await verifyReceipt(verifier, unverified);
+    const receipt = await verifyReceipt(verifier, unverified, options);
     const { id, transfer, block } = receipt;
     const previousNumber = receipts[receipts.length - 1]?.block.header.number ?? Infinity;
     requireValid(involvesAccount(transfer, address), `transfer ${id} is neither from nor to ${address}`);
@@ -88,7 +88,7 @@ export async function readHistoryPage(verifier: Verifier, endpoint: Endpoint, ad
   if (onLastPosition && nextCursor !== undefined) {
     const last = page[page.length - 1];
     requireValid(last, 'an empty page has a next_cursor');
-    const { id, transfer } = await verifyReceipt(verifier, last);
+    const { id, transfer } = await verifyReceipt(verifier, last, options);
     requireValid(involvesAccount(transfer, address), `transfer ${id} is neither from nor to ${address}`);
     onLastPosition(getPosition(last));
   }

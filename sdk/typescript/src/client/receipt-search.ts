@@ -18,7 +18,7 @@ export function searchReceipt(client: ChainReader, id: Hex, { undecidedProducers
   return client.requestAny([...client.producers.map((producer) => [producer]), client.checkers], async (endpoint, requestOptions) => {
     if (client.producers.includes(endpoint)) undecidedProducers?.add(endpoint);
     try {
-      receipt = (await verifyTransactionAnswer(client.verifier, await endpoint.requestJson(`/v1/transactions/${id}`, requestOptions), id)) ?? receipt;
+      receipt = (await verifyTransactionAnswer(client.verifier, await endpoint.requestJson(`/v1/transactions/${id}`, requestOptions), id, requestOptions)) ?? receipt;
     } catch (error) {
       const serverCode = error instanceof EndpointError ? error.serverCode : undefined;
       if (serverCode === 'pruned') undecidedProducers?.delete(endpoint);

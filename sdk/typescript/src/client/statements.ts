@@ -55,7 +55,7 @@ async function readPages({ verifier }: ChainReader, endpoint: Endpoint, start: A
   for (let lastPosition = 1n << 128n, cursor: string | undefined; ; ) {
     const page = decodeTransactionList(json, MAX_HISTORY_PAGE_LENGTH + 1);
     for (const unverified of page) {
-      const [position, receipt] = [getPosition(unverified), await verifyReceipt(verifier, unverified)];
+      const [position, receipt] = [getPosition(unverified), await verifyReceipt(verifier, unverified, options)];
       requireValid(position < lastPosition && involvesAccount(receipt.transfer, start.address), `transfer ${receipt.id} is repeated, out of order or of another account`);
       if (position >> 64n !== lastPosition >> 64n) await sleep(0);
       lastPosition = position;
@@ -72,7 +72,7 @@ export async function readStatement(client: ChainReader, endpoint: Endpoint, sta
   const json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, ...PAGE_REQUEST_OPTIONS, extraTimeoutMs: waitMs });
   const getElapsedMs = startStopwatch();
   const last = getArrayField(json, 'certificates', MAX_HISTORY_PAGE_LENGTH + 1).find((element) => getField(element, 'number') === (getField(json, 'last_number') ?? 0));
-  const latest = getCheckpoint(await verifyAccountAnswer(client.verifier, { certificate: getField(last, 'certificate'), proof: getField(json, 'account_proof') }, start.address, minNumber));
+  const latest = getCheckpoint(await verifyAccountAnswer(client.verifier, { certificate: getField(last, 'certificate'), proof: getField(json, 'account_proof') }, start.address, minNumber, options));
   const backlog: BacklogPart[] = [];
   let [end, receipts] = [latest, [] as VerifiedReceipt[]];
   await readPages(client, endpoint, start, json, options, (receipt, cursor) => {

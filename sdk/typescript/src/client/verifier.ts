@@ -1,12 +1,12 @@
-import type { Hex } from '../bytes.ts';
+import { bytesToHex, equalBytes, type Hex } from '../bytes.ts';
 import { BucketchainError, hasErrorCode, requireCondition } from '../errors.ts';
 import { verifyCertificate, type FinalBlock } from '../protocol/certificate.ts';
 import { buildGenesisCertificate, getEpoch, getLatestEpoch, getListEpoch, type Chain } from '../protocol/chain.ts';
 import { encode, optional, struct, type Decoded } from '../protocol/codec.ts';
-import { hashCertificate, hashHeader } from '../protocol/hashes.ts';
+import { hashHeader } from '../protocol/hashes.ts';
 import { verifyInclusionList, type VerifiedInclusionList } from '../protocol/lists.ts';
 import { Certificate, type Header, type InclusionList } from '../protocol/structures.ts';
-import { isEndpointFault, type Endpoint } from './endpoint.ts';
+import { isEndpointFault, type Endpoint, type RequestOptions } from './endpoint.ts';
 import type { EpochTracker } from './epoch-tracker.ts';
 import type { StoredValue } from './storage.ts';
 
@@ -47,7 +47,7 @@ export class Verifier {
   private savedCheckpoint: Checkpoint;
   private readonly stored: StoredValue<Checkpoint>;
   private readonly onConflict: ((conflict: ConflictError) => void) | undefined;
-  /** By certificate hash, least recently used first. */
+  /** By signature, least recently used first. Hashing a certificate would take an interpreter 2 ms. */
   private readonly blocks = new Map<Hex, FinalBlock>();
 
   /** `checkpoint` is the content of `stored`. */
@@ -77,18 +77,19 @@ export class Verifier {
   }
 
   /** Verifies `certificate`. A higher number is durable before this resolves, so no result that the app saw is forgotten. */
-  async verifyCertificate(certificate: Certificate): Promise<FinalBlock> {
+  async verifyCertificate(certificate: Certificate, options: RequestOptions = {}): Promise<FinalBlock> {
     if (this.checkpoint.conflict) await this.synchronize();
     const { chainId } = certificate.header;
     requireCondition(chainId === this.chain.id, 'wrong_chain', `the certificate is of chain ${chainId}, and the pinned genesisHash is ${this.chain.id}`);
-    const key = hashCertificate(certificate);
     if (certificate.header.version === 3 || this.latestHeader.version === 3) {
-      await this.requireLatestEpoch();
-      await this.epochs.fetchEpochOf(certificate.header);
+      await this.requireLatestEpoch(options);
+      await this.epochs.fetchEpochOf(certificate.header, options);
     }
-    const startMs = performance.now();
-    const block = this.blocks.get(key) ?? verifyCertificate(this.chain, certificate);
-    if (!this.blocks.delete(key)) {
+    const [key, startMs] = [bytesToHex(certificate.signature), performance.now()];
+    const cached = this.blocks.get(key);
+    const block = cached && equalBytes(encode(Certificate, cached.certificate), encode(Certificate, certificate)) ? cached : verifyCertificate(this.chain, certificate);
+    this.blocks.delete(key);
+    if (block !== cached) {
       this.lastVerificationMs = performance.now() - startMs;
       this.mergeCertificate(certificate);
     }
@@ -100,7 +101,7 @@ export class Verifier {
 
   /** Verifies a list that `endpoint` has served. A list does not name its epoch, so one that fails in the latest is tried again with that endpoint's later epochs. */
   async verifyInclusionList(list: InclusionList, endpoint: Endpoint, signal?: AbortSignal): Promise<VerifiedInclusionList> {
-    await this.requireLatestEpoch();
+    await this.requireLatestEpoch({ signal });
     const { chain } = this.epochs;
     try {
       return verifyInclusionList(chain, list);
@@ -126,10 +127,10 @@ export class Verifier {
   }
 
   /** Epochs that the storage has lost must lead to the latest block again. Otherwise keys that have left the pool could certify a later one. */
-  private async requireLatestEpoch(): Promise<void> {
+  private async requireLatestEpoch(options: RequestOptions): Promise<void> {
     const header = this.latestHeader;
     if (header.version !== 3) return;
-    await this.epochs.fetchEpochOf(header);
+    await this.epochs.fetchEpochOf(header, options);
     requireCondition(getEpoch(this.epochs.chain, header.number).hash === header.registryHash, 'unknown_epoch', `no endpoint proves epoch ${header.registryHash} of the stored number ${header.number}`);
   }
 

@@ -49,7 +49,7 @@ export async function checkDeadline(client: LightClient, { hash, slot, deadline 
 /** Waits for the receipt of a transfer that `checker` listed. */
 export async function waitForListedReceipt(client: LightClient, checker: Endpoint, id: Hex, signal?: AbortSignal): Promise<VerifiedReceipt | undefined> {
   const waitMs = computeWaitMs(client);
-  return verifyTransactionAnswer(client.verifier, await checker.requestJson(`/v1/transactions/${id}?wait=final&timeout=${waitMs}ms`, { signal, extraTimeoutMs: waitMs }), id);
+  return verifyTransactionAnswer(client.verifier, await checker.requestJson(`/v1/transactions/${id}?wait=final&timeout=${waitMs}ms`, { signal, extraTimeoutMs: waitMs }), id, { signal });
 }
 
 /**

@@ -39,7 +39,7 @@ async function submitTransfers(delivery: Delivery, producer: Endpoint, isFirstSu
   });
   const durationMs = performance.now() - startMs;
   const receipts: VerifiedReceipt[] = [];
-  for (const receipt of decodeTransactionList(answer, records.length)) receipts.push(await verifyReceipt(verifier, receipt));
+  for (const receipt of decodeTransactionList(answer, records.length)) receipts.push(await verifyReceipt(verifier, receipt, { signal: delivery.signal }));
   await store.saveReceipts(receipts);
   await store.updatePayments(records, { isReceived: true });
   // A transfer that another producer has accepted is final sooner than a new one.

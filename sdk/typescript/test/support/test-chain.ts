@@ -44,9 +44,10 @@ function buildBitmap(members: number[], isSigner: (checker: number) => boolean):
   return bitmap;
 }
 
-/** Native signing is 50 times as fast as noble's, which took most of the tests' time. */
-const signMessage = (secret: bigint, message: Uint8Array) => blst.SecretKey.fromBytes(numberToBytesBE(secret, 32)).sign(message);
-const signAsCheckers = (message: Uint8Array, checkers: number[]) => signMessage(Fr.create(checkers.reduce((sum, checker) => sum + FIRST_SECRET + BigInt(checker) * SECRET_STEP, 0n)), message);
+/** Signing with noble would take much of the tests' time. */
+const createSecretKey = (secret: bigint) => blst.SecretKey.fromBytes(numberToBytesBE(secret, 32));
+const sumSecrets = (checkers: number[]) => Fr.create(BigInt(checkers.length) * FIRST_SECRET + BigInt(checkers.reduce((sum, checker) => sum + checker, 0)) * SECRET_STEP);
+const signAsCheckers = (message: Uint8Array, checkers: number[]) => createSecretKey(sumSecrets(checkers)).sign(message);
 const encodeSignatures = (signatures: blst.Signature[]) => Uint8Array.from(blst.aggregateSignatures(signatures).toBytes());
 
 const listIndexes = (count: number) => Array.from({ length: count }, (_, index) => index);
@@ -131,7 +132,7 @@ export class TestChain {
       timestampMs: 1n,
       configuration: latest.index === 0 || parameters ? configuration : undefined,
       removed,
-      added: added.map((index) => ({ index, key: Point.BASE.multiplyUnsafe(Fr.create(FIRST_SECRET + BigInt(getElement(pool, index)) * SECRET_STEP)).toBytes(false) })),
+      added: added.map((index) => ({ index, key: Uint8Array.from(createSecretKey(sumSecrets([getElement(pool, index)])).toPublicKey().toBytes(false)) })),
       tableHash: ZERO_HASH,
       payoutsHash: ZERO_HASH,
     };
@@ -144,7 +145,7 @@ export class TestChain {
   certifyHeader(header: Header, isSigner: (checker: number) => boolean = () => true, sealError?: typeof bls12_381.G2.Point.BASE, epoch = getEpoch(this.chain, header.number)): Certificate {
     const [{ id }, { parameters }, secrets] = [this.chain, epoch, getElement(this.pools, epoch.index)];
     const pool = listIndexes(secrets.length);
-    const seal = encodeSignatures([signMessage(SEAL_SECRET, buildMessage('seal', id, hashHeader(header))), ...(sealError ? [blst.Signature.fromBytes(sealError.toBytes())] : [])]);
+    const seal = encodeSignatures([createSecretKey(SEAL_SECRET).sign(buildMessage('seal', id, hashHeader(header))), ...(sealError ? [blst.Signature.fromBytes(sealError.toBytes())] : [])]);
     const seed = deriveSeed(seal);
     const signDraw = (draw: number, checkers: number[]) => signAsCheckers(buildVoteMessage(id, hashHeader(header), seed, hashListSet([]), draw), checkers.filter(isSigner).map((checker) => getElement(secrets, checker)));
     const backups: Certificate['backups'] = [];
