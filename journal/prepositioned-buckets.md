@@ -41,3 +41,76 @@ So messages were 70 to 80% of a small block's time, and half of a large one's.
 | It routes shards of a sealed block | Its forwarding quota of four shares. A share of a small block is now up to three times as large |
 | The seal takes over 2 s | The producer sends its part again |
 | Two dishonest producers claim to have replaced one | Nothing: that needs a quorum |
+
+Small networks whose groups have under four members get their shards after the seal, unless every host is in every committee. So does a pool with leaves.
+
+## What each change gains
+
+`go test ./internal/p2p/relay -run '^$' -bench Regimes/NAME/healthy -benchtime 1x`. **The times come from a [model](relay.md#method)**, in which a transfer now costs 8 µs and producers validate at the
+times of a measured block. In the `tunnel` regimes 8 hosts share one queue with the costs above. It gives 95 and 94 ms for the old code, where half of the machines' hosts voted 114 and 73 ms after the header.
+In the `links` regimes each host has its own link, of 300 or 90 Mbit/s. Times are ms from the seal to the quorums, for the median of 2 to 6 blocks and one seed. Each row adds to the one above.
+
+| | `tunnel-lan-5000` | `tunnel-regional-20000` | `links-regional-20000` | `tunnel-lan-80000` | `links-lan-24000` |
+|---|---|---|---|---|---|
+| Before | 95 | 93 | 34 | 741 | 632 |
+| 128 transfers a bucket | 75 | 72 | 36 | The same | The same |
+| Rules 1 to 4 and 6 | 69 | 67 | 38 | 688 | 506 |
+| A small block's share is 1,280 KB | 66 | 48 | 48 | The same | The same |
+| A large block's share is 1.3 times the mean | The same | The same | The same | 664 | 408 |
+| Shards of 56 KB, and a relay for each 12 hosts (chosen) | 66 | 49 | 50 | 688 | 490 |
+| Messages to a host, before and after | 36, 15 | 35, 10 | 35, 10 | 206, 183 | 106, 110 |
+| Bytes received for each one needed | 1.02, 1.04 | 1.03, 1.05 | 1.03, 1.05 | 1.13, 1.01 | 1.17, 1.02 |
+| The floor: the mean machine's or host's queue | 49 | 31 | 13 | 600 | 298 |
+
+The table in `docs/performance.md` also reflects the cheaper transfer. With it, the old code took 23, 61 and 169 ms for the three healthy rows.
+
+**Sending early gains least**: 5 to 6 ms for small blocks. The last hop carries 22 to 180 times the bytes of the first. Fewer packets gain most.
+
+| Other measurement | Result |
+|---|---|
+| The forwarding order alone, `links-lan-24000` | 605 before, 554 after |
+| `tunnel-regional-5000`, 400 transfers a block | 19 before, 15 after |
+| `tunnel-regional-20000` with 64, 128 and 256 transfers a bucket | 57, 48, 49 |
+| The same with `upload_mbit` 300; `tunnel-lan-5000` with it | 42; 79, because its push no longer ends before the seal. The default stays |
+| `tunnel-lan-80000` with shards just over one packet | 877 |
+| The worst of 16 blocks of `tunnel-regional-20000`, once hosts probe their producers in random phases | 131 before, 55 after |
+
+**The cost** is paid by slow links of their own, because fewer relays carry more: 34 to 50 ms above, 512 to 578 for 990 hosts of 20 Mbit/s, and 382 to 441 for 100 of them.
+`100-hosts-30ms` went from 7 to 10 ms. The block in which 30% of the hosts pause took 172 in place of 266 on `lan`, but 282 in place of 255 across regions.
+
+**200,000 transfers a second do not fit 8 hosts on one such tunnel**, if the model holds: each host moves about 21 MB in 380 packets a block, which is 1.3 s. The packets are already full, so that needs fewer hosts on a machine, or fewer bytes.
+
+## Control messages first
+
+A relay writes 4 to 10 MB to different sockets at once, and its next vote waited for them in the interface's queue. Sockets to producers now have `SO_PRIORITY` 6. Sockets to hosts hold 32 KB of unsent data in place of 128.
+`GOMAXPROCS=1 go test ./internal/p2p/transport -run '^$' -bench RequestBehindShards -benchtime 15x` ran on a loopback interface with an MTU of 1,500, `tbf rate 300mbit` and `pfifo_fast`, in three alternating runs on a busy AMD EPYC virtual machine.
+
+| Median answer behind 4 MB of shards, ms | Before | After |
+|---|---|---|
+| To a producer, with the shards on other connections | 107, 108, 108 | 0.4, 0.6, 0.4 |
+| To the host that gets the shards | 27, 30, 24 | 11, 10, 11 |
+
+`fq` and `fq_codel` were not available, and a tunnel whose queue is in user space ignores the priority. A limit of 16 KB gave 8 ms in one run. Producers keep 128 KB between them, since they exchange no shards.
+The gain of pacing the early push is not measured, because the model has no ordering messages.
+
+Frames of shards now reuse a buffer. `-bench HostRound/56000` took 22.4, 22.5 and 23.1 ms of CPU time for 146 shards each way, against 23.7, 25.9 and 25.1.
+
+## What failed
+
+| Attempt or guess | Outcome |
+|---|---|
+| Relays served hosts in index order, so hosts with high indexes would be last | Not on the machines: 660 to 708 ms in every tenth of the indexes. The order matters only where each host has a link |
+| That order alone | The most loaded relays now ended after 2.5 times the median, and hosts pulled without a fault. The timeout now lasts while pushed shards keep arriving |
+| A share of 1,280 KB for every block | A tiny block's forwarding quota grew fivefold, and groups of 65 had two relays. With 30% of them faulty, producers sent 4 to 9 copies in place of 2 |
+| Early shards for 100 hosts with groups of two | Hosts received 1.37 times their bytes, and links of 20 Mbit/s took 585 ms |
+| The same sources in every block | With 128 transfers a bucket, some producers and their hosts never sent a shard, which the `crash` scenario noticed |
+| Shortening the first block's timer at its first sample | Hosts pulled without a fault |
+
+## Not built
+
+| Option | Reason |
+|---|---|
+| Forwarding a shard before it is complete | A shard is one packet, and most arrive before the seal |
+| One hash of each byte in place of three | 6% of a host's profile, whose cores are 60% idle. A false shard would be found later, and `VerifyBuckets` would have to trust its caller |
+| A larger read buffer, or larger TLS records | It saves two or three system calls a shard and adds a copy, or at least 8 MB on each host. Computed only |
+| A second connection for control messages | The wait was in the interface's queue, which a second connection shares |
