@@ -1,7 +1,7 @@
 # Protocol version 3
 
-No node runs version 3 yet. Package `protocol` implements the formats and the rules marked *(pure)*, and
-`protocol/testdata/version_3_vectors.json` holds examples. This page moves to `docs/` once nodes run it. It uses the terms and notation of
+Nodes run version 3 if their genesis selects it or has [migrated](migration.md). Package `protocol` implements the formats and the rules marked *(pure)*, and
+`protocol/testdata/version_3_vectors.json` holds examples. This page moves to `docs/` once it is the default. It uses the terms and notation of
 [the protocol](../docs/protocol.md), whose rules stay unless one below replaces them. [The decisions](version-3-decisions.md) and [the review](version-3-review.md) have the reasons.
 
 The chain runs in **epochs** of about a day, each with a fixed pool, producers and parameters. A **bond** is one checker and its stake.
@@ -192,7 +192,7 @@ In versions 1 and 2, result 4, kinds 1 to 3 and headers of version 3 are treated
 ### Migration
 
 15. Wallets update first. While the chain still runs, operators sign configuration 0 under rule 12. It has the genesis keys and parameters. They then stop the chain at number U with stop statements.
-    `migrate plan` writes one file for all nodes, with a pool quorum of those statements, U's certificate and the `SignedConfiguration`. Epoch 1 follows from them *(pure)*: `chain_id` as `previous_hash`,
+    `migrate plan` writes one file for all nodes: the genesis file with a pool quorum of those statements, U's certificate and the `SignedConfiguration`. Epoch 1 follows from them *(pure)*: `chain_id` as `previous_hash`,
     U + 1 as `first_number`, U's timestamp, and nothing removed, added or paid. Each checker has an active bond with its index as ID, its host's node key as owner, `status_epoch` 1 and balance 0, which rewards fill.
 16. `migrate` verifies the plan and converts a stopped node's data once, atomically. It refuses data with an alarm.
 
@@ -201,7 +201,7 @@ In versions 1 and 2, result 4, kinds 1 to 3 and headers of version 3 are treated
     | History, lists, recovery floors and the highest voted number | Kept |
     | Seals, votes, void certificates and ordering state above U's height | Dropped |
     | The signing record's height and header | Lowered to U's, if above |
-    | Last numbers, with the file beside the keys | Kept for older releases. Version 3 stores its own separately |
+    | Last numbers | Dropped from the record, which older releases then refuse. The file beside the keys stays for them, and version 3 has its own |
 
     U is no boundary for rules 2 and 3, so open lists keep their deadlines. On a chain of version 1, a list with a slot up to U belongs to the genesis epoch *(pure)*: its anchor is its slot, `confirm` omits it, and its window is 1.
     Hosts acknowledge no new list of such a slot. Nodes run only version 3, and `protocol` verifies and replays each block by its epoch's version.
@@ -209,7 +209,7 @@ In versions 1 and 2, result 4, kinds 1 to 3 and headers of version 3 are treated
 18. A phone accepts epoch 1 *(pure)* if it changes no key or parameter of the genesis, and a valid certificate of that epoch has its hash as `epoch_hash`.
     That certificate's honest signers checked the stop statements, so no older certificate exists above U. Old phones reject the new headers.
 19. A new chain's `Spec` has version 3, and ends with the `Configuration` 0 that repeats its keys and parameters. Its genesis certificate keeps version 2's format, and epoch 1 is that of rule 15 with U = 0.
-    It needs no statements or signatures, because the pin covers it. A successor's `Spec` then also has a `BondTable` to append to epoch 1's: `forfeited_total`, the treasury's nonce as `deposit_count`,
+    It needs no statements or signatures, because the pin covers it. A successor's `Spec` then also has a hash, zero or that of a `BondTable` in its genesis file, to append to epoch 1's: `forfeited_total`, the treasury's nonce as `deposit_count`,
     and a closed bond with zero node and checker keys for each bond and queued deposit of the predecessor. Their IDs count from 2^63.
     The bonds are those of the last block's own epoch, never of an announced one, whose payouts are deducted but not yet paid.
 

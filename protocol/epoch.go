@@ -29,13 +29,17 @@ type Epoch struct {
 	// pool is nil unless the chain was opened from a genesis.
 	pool *pool
 	// payouts is empty unless the epoch came from an EpochState.
-	payouts Payouts
+	payouts  Payouts
+	hasState bool
 	// firstState is set only in epoch 1. Later bond tables would take megabytes for each epoch of the chain's life.
 	firstState *EpochState
 	// migration and inheritedBonds are those of the Genesis from which epoch 1 came.
 	migration      *Migration
 	inheritedBonds *BondTable
 }
+
+// HasState reports whether the epoch came from an EpochState, so that its payouts and CollectedDepositCount are known.
+func (e *Epoch) HasState() bool { return e.hasState }
 
 // GetChainID returns the ID of the epoch's chain.
 func (e *Epoch) GetChainID() Hash { return e.chain.ID }

@@ -54,7 +54,7 @@ func ApplyEpochState(chain *Chain, state *EpochState) (*Chain, error) {
 	if state.Record.Index == 1 {
 		next.firstState = state
 	}
-	next.CollectedDepositCount = state.Table.DepositCount
+	next.CollectedDepositCount, next.hasState = state.Table.DepositCount, true
 	// A node prepares an epoch in the background, so that the boundary does not wait for the keys to be parsed.
 	if state.Record.Index > 1 {
 		next.pool.load().getRegistry()

@@ -79,6 +79,9 @@ type analysis struct {
 
 func analyzeRecord(record *Record) (*analysis, error) {
 	n, err := parseNetwork(record.GenesisJSON)
+	if err == nil {
+		err = n.addEpochs(record.EpochProofs)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -63,7 +63,7 @@ func checkOneChain(a *analysis, p *promiseResult) {
 	for number := uint64(1); number <= a.lastNumber; number++ {
 		parent, h := a.headers[number-1], a.headers[number]
 		p.expect(parent != nil && h != nil && h.parentHash == parent.hash && h.height > parent.height && h.timestampMS > parent.timestampMS &&
-			h.registryHash == a.Spec.RegistryHash, "number %d is missing or does not extend number %d", number, number-1)
+			a.namesEpoch(h), "number %d is missing or does not extend number %d", number, number-1)
 	}
 	for _, read := range a.Statuses {
 		if status, h := read.Body, a.headers[read.Body.FinalNumber]; read.Status == http.StatusOK {

@@ -24,6 +24,11 @@ const (
 	tagListSet     = 14
 	tagGenesis     = 15
 	tagRegistry    = 16
+	tagTreasury    = 20
+	tagMarker      = 21
+	tagEpoch       = 22
+	tagPayouts     = 24
+	tagSponsorship = 26
 	signatureSize  = 96
 	publicKeySize  = 96
 	maxBitmapBytes = 131072

@@ -31,14 +31,17 @@ type Parameters struct {
 }
 
 // computeListLimits returns the most lists of a list set, A × W, and the most listed transfers of a block, A × W × L.
-func (p *Parameters) computeListLimits() (listCount, transferCount int) {
-	if p.PipelineDepth == 0 {
+func (p *Parameters) computeListLimits(isVersion3 bool) (listCount, transferCount int) {
+	sizeBudget := uint32(4096)
+	if isVersion3 {
+		sizeBudget *= 2
+	} else if p.PipelineDepth == 0 {
 		return int(p.ListAuthorCount), int(p.ListAuthorCount * p.MaxListTransactions)
 	}
 	divideRoundingUp := func(dividend, divisor uint32) uint32 { return (dividend + divisor - 1) / divisor }
 	authorCount := min(p.ListAuthorCount, divideRoundingUp(p.BlockIntervalMS, 25))
 	window := max(2, divideRoundingUp(2000, p.BlockIntervalMS)) + divideRoundingUp(p.ListAuthorCount, authorCount)
-	length := min(p.MaxListTransactions, min(p.BucketCount*(p.MaxPayloadSize/4096), 4096)/(authorCount*window))
+	length := min(p.MaxListTransactions, min(p.BucketCount*(p.MaxPayloadSize/sizeBudget), 4096)/(authorCount*window))
 	return int(authorCount * window), int(authorCount * window * length)
 }
 
@@ -78,6 +81,8 @@ type Genesis struct {
 			NodeKey      Hash   `json:"node_key"`
 			SealShareKey string `json:"seal_share_key"`
 		}
+		// Epochs is nil unless the chain starts with version 3.
+		Epochs *epochSettings
 	}
 	Hosts []struct {
 		Name         string
@@ -94,6 +99,10 @@ type network struct {
 	sealKey            *blst.P1Affine
 	checkerKeys        []*blst.P1Affine
 	genesisCertificate []byte
+	// configuration is the encoded configuration 0 of a chain that starts with version 3.
+	configuration []byte
+	// epochs holds the proven epochs, from index 1 on.
+	epochs []epoch
 }
 
 // parseNetwork accepts a test network that has no predecessor.
@@ -135,7 +144,13 @@ func parseNetwork(genesisJSON []byte) (*network, error) {
 		}
 		encoded = slices.Concat(encoded, encodeBytes([]byte(producer.Name)), producer.NodeKey[:], shareKey)
 	}
-	n.chainID = hashTagged(tagGenesis, encoded, make([]byte, 32+8+32))
+	if spec.Epochs != nil {
+		if n.configuration, err = n.encodeConfiguration(spec.Epochs); err != nil {
+			return nil, err
+		}
+		encoded[0] = 3
+	}
+	n.chainID = hashTagged(tagGenesis, encoded, make([]byte, 32+8+32), n.configuration)
 	n.genesisCertificate = slices.Concat([]byte{1}, n.chainID[:], make([]byte, 8+8), encodeU64(spec.TimestampMS), make([]byte, 32+32),
 		spec.RegistryHash[:], spec.StateRoot[:], make([]byte, 4+32+32), make([]byte, signatureSize+4+4+4+signatureSize))
 	return n, nil

@@ -129,6 +129,7 @@ func (r *recorder) sendInvalidRequests(ctx context.Context, random *rand.Rand) {
 // The observers must have stopped, and the blocks come last, so that they cover every number in the record.
 func (r *recorder) sweepNodes(ctx context.Context, firstNumber uint64) {
 	r.record.SweepStartMS = r.getElapsedMS()
+	defer forEachConcurrently(len(r.record.Nodes), len(r.record.Nodes), func(node int) { r.fetchEpochs(ctx, node) })
 	var producers []int
 	forEachConcurrently(len(r.record.Nodes), len(r.record.Nodes), func(node int) {
 		status, ok := r.fetchStatus(ctx, node, routeStatus)

@@ -44,6 +44,8 @@ type Record struct {
 	Orders       []Order
 	ClientRuns   []ClientRun
 	Faults       []Fault
+	// EpochProofs holds those of every node.
+	EpochProofs [][]byte
 	// HasCensors is set if every producer censored the transfers of kindCensored.
 	HasCensors bool
 	// LoadEndMS is when new payments and injected faults ended. SweepStartMS is when the last reads began.

@@ -51,6 +51,48 @@ func (l *ledger) executeTransfer(t *transfer, number uint64) byte {
 	return resultExecuted
 }
 
+// executeVersion3 executes by the table of version 3, and also returns the encoded result.
+func (l *ledger) executeVersion3(t *transfer, id Hash, number, bondAmount uint64) (byte, []byte) {
+	sender, recipient, treasury := computeTrieKey(computeAddress(t.senderKey)), computeTrieKey(t.recipient), computeTrieKey(computeAddress(treasuryKey))
+	change := func(key Hash, balanceDelta, nonceDelta uint64) {
+		if value := l.root.getAccount(key); balanceDelta|nonceDelta != 0 {
+			l.root = l.root.setAccount(key, account{true, value.balance + balanceDelta, value.nonce + nonceDelta}, 0)
+		}
+	}
+	if value := l.root.getAccount(sender); t.form != formPayout {
+		if !value.exists || value.nonce != t.nonce || number > t.expiry || value.nonce == math.MaxUint64 {
+			return resultSkipped, []byte{resultSkipped}
+		}
+		change(sender, 0, 1)
+	}
+	payer := sender
+	if t.form == formSponsored {
+		payer = computeTrieKey(computeAddress(Hash(t.fields)))
+	}
+	paidFee, overflows := min(t.fee, l.root.getAccount(payer).balance), sender != recipient && l.root.getAccount(recipient).balance > math.MaxUint64-t.amount
+	change(payer, -paidFee, 0)
+	change(treasury, paidFee, 0)
+	if paidFee < t.fee || l.root.getAccount(sender).balance < t.amount || overflows || (t.form == formDeposit) != (recipient == treasury) || t.form == formDeposit && t.amount != bondAmount {
+		return resultFailed, append([]byte{resultFailedWithFee}, encodeU64(paidFee)...)
+	}
+	change(sender, -t.amount, 0)
+	change(recipient, t.amount, 0)
+	if t.form == formDeposit {
+		change(treasury, 0, 1)
+		change(computeTrieKey(hashTagged(tagMarker, id[:])), 0, l.root.getAccount(treasury).nonce)
+	}
+	return resultExecuted, []byte{resultExecuted}
+}
+
+// executeInEpoch returns the result of t in the block with number, and its encoding. e is nil before version 3.
+func (l *ledger) executeInEpoch(e *epoch, t *transfer, id Hash, number uint64) (byte, []byte) {
+	if e != nil {
+		return l.executeVersion3(t, id, number, e.settings.BondAmount)
+	}
+	result := l.executeTransfer(t, number)
+	return result, []byte{result}
+}
+
 // verifyAccountReads verifies each balance's proof, and groups the valid ones by the state that they claim.
 func (a *analysis) verifyAccountReads() map[statePosition][]provenAccount {
 	reads := map[statePosition][]provenAccount{}
@@ -91,9 +133,13 @@ func (a *analysis) replayChain() {
 			a.replay.buckets.expect(false, "the replay stops at number %d: %v", number, err)
 			return
 		}
+		e := a.findEpoch(number)
+		payoutCount, hasValidPayouts := a.countPayouts(b)
+		a.replay.buckets.require(hasValidPayouts, "number %d does not start with the payouts of its epoch", number)
 		ids, isValid := make([]Hash, len(b.transfers)), make([]bool, len(b.transfers))
 		forEachInParallel(len(ids), func(index int) {
-			ids[index], isValid[index] = a.computeTransferID(&b.transfers[index]), a.passesStatelessChecks(&b.transfers[index])
+			t := &b.transfers[index]
+			ids[index], isValid[index] = a.computeTransferID(t), index < payoutCount || (e != nil || t.form == 0) && a.passesStatelessChecks(t)
 		})
 		index := 0
 		for bucket, d := range b.descriptors {
@@ -101,10 +147,10 @@ func (a *analysis) replayChain() {
 			var problem string
 			for ; index < int(d.endIndex); index++ {
 				t, claimed := &b.transfers[index], b.results[index]
-				if result := l.executeTransfer(t, number); result != claimed || !isValid[index] {
+				if result, encoded := l.executeInEpoch(e, t, ids[index], number); !slices.Equal(encoded, b.encodedResults[index]) || !isValid[index] {
 					problem = fmt.Sprintf("transfer %s is %s, the replay gives %s, valid: %t", ids[index], resultNames[claimed], resultNames[result], isValid[index])
 				}
-				leaves = append(leaves, hashTagged(tagResultLeaf, ids[index][:], []byte{claimed}))
+				leaves = append(leaves, hashTagged(tagResultLeaf, ids[index][:], b.encodedResults[index]))
 				a.indexTransfer(l, t, ids[index], inclusion{number, claimed}, isUsed)
 			}
 			if problem == "" && (l.root.computeHash() != d.stateRoot || computeMerkleRoot(leaves) != d.resultRoot) {
@@ -128,7 +174,7 @@ func (a *analysis) indexTransfer(l *ledger, t *transfer, id Hash, entry inclusio
 	if isIndexed {
 		a.inclusions[id] = append(a.inclusions[id], entry)
 	}
-	if key := (senderNonce{t.senderKey, t.nonce}); entry.result != resultSkipped {
+	if key := (senderNonce{t.senderKey, t.nonce}); entry.result != resultSkipped && t.form != formPayout {
 		a.replay.payments.expect(!isUsed[key], "number %d uses nonce %d of sender key %s again", entry.number, t.nonce, t.senderKey)
 		isUsed[key] = true
 		if users, isTracked := a.nonceUsers[key]; isTracked {

@@ -10,6 +10,15 @@ const (
 	resultExecuted = 1
 	resultFailed   = 2
 	resultSkipped  = 3
+	// resultFailedWithFee encodes resultFailed in version 3, before the paid fee.
+	resultFailedWithFee = 4
+)
+
+// Kinds of transfer after the ordinary one.
+const (
+	formSponsored = 1
+	formDeposit   = 2
+	formPayout    = 3
 )
 
 var resultNames = map[byte]string{resultExecuted: "executed", resultFailed: "failed", resultSkipped: "skipped"}
@@ -18,30 +27,48 @@ type transfer struct {
 	senderKey, recipient       Hash
 	amount, fee, nonce, expiry uint64
 	memo, signature            []byte
+	// form is the kind of the specification. fields follow the memo, and sponsorSignature the signature.
+	form                     byte
+	fields, sponsorSignature []byte
 }
 
 func readUnsignedTransfer(d *decoder) transfer {
-	return transfer{senderKey: d.readHash(), recipient: d.readHash(), amount: d.readU64(), fee: d.readU64(),
-		nonce: d.readU64(), expiry: d.readU64(), memo: d.readBytes(256)}
+	t := transfer{senderKey: d.readHash(), recipient: d.readHash(), amount: d.readU64(), fee: d.readU64(), nonce: d.readU64(), expiry: d.readU64()}
+	word := d.readU32()
+	d.require(word>>24 <= formPayout && word%(1<<24) <= 256, "a kind up to 3 and a memo of up to 256 bytes")
+	t.form, t.memo = byte(word>>24), d.readFixed(int(min(word%(1<<24), 256)))
+	if size := map[byte]int{formSponsored: 32, formDeposit: 32 + 96 + 64 + 96}[t.form]; size > 0 {
+		t.fields = d.readFixed(size)
+	}
+	return t
 }
 
 func readTransfer(d *decoder) transfer {
 	value := readUnsignedTransfer(d)
-	value.signature = d.readFixed(64)
+	if value.signature = d.readFixed(64); value.form == formSponsored {
+		value.sponsorSignature = d.readFixed(64)
+	}
 	return value
 }
 
 func (t *transfer) encodeUnsigned() []byte {
 	return slices.Concat(t.senderKey[:], t.recipient[:], encodeU64(t.amount), encodeU64(t.fee), encodeU64(t.nonce),
-		encodeU64(t.expiry), encodeBytes(t.memo))
+		encodeU64(t.expiry), encodeU32(uint32(t.form)<<24|uint32(len(t.memo))), t.memo, t.fields)
 }
 
-func (t *transfer) encodeSigned() []byte { return append(t.encodeUnsigned(), t.signature...) }
+func (t *transfer) encodeSigned() []byte {
+	return slices.Concat(t.encodeUnsigned(), t.signature, t.sponsorSignature)
+}
 
-func readResult(d *decoder) byte {
-	result := d.readU8()
-	d.require(result >= resultExecuted && result <= resultSkipped, "a result from 1 to 3")
-	return result
+// readResult also returns the result's bytes, which its leaf covers.
+func readResult(d *decoder) (result byte, encoded []byte) {
+	start := d.offset
+	result = d.readU8()
+	if d.require(result >= resultExecuted && result <= resultFailedWithFee, "a result from 1 to 4"); result == resultFailedWithFee {
+		result = resultFailed
+		d.readU64()
+	}
+	return result, d.getBytesSince(start)
 }
 
 type header struct {
@@ -49,15 +76,20 @@ type header struct {
 	namedCertificateHash, resolvedListsHash                            Hash
 	height, number, timestampMS                                        uint64
 	transactionCount                                                   uint32
+	isVersion3                                                         bool
+	nextEpochHash                                                      Hash
 }
 
 func readHeader(d *decoder) (h header) {
 	start := d.offset
-	d.require(d.readU8() == 1, "version 1")
+	version := d.readU8()
+	d.require(version == 1 || version == 3, "version 1 or 3")
 	h.chainID, h.height, h.number, h.timestampMS, h.parentHash = d.readHash(), d.readU64(), d.readU64(), d.readU64(), d.readHash()
 	h.namedCertificateHash = d.readHash()
 	h.registryHash, h.stateRoot, h.transactionCount, h.descriptorRoot = d.readHash(), d.readHash(), d.readU32(), d.readHash()
-	h.resolvedListsHash = d.readHash()
+	if h.resolvedListsHash, h.isVersion3 = d.readHash(), version == 3; h.isVersion3 {
+		h.nextEpochHash = d.readHash()
+	}
 	h.hash = hashTagged(tagHeader, d.getBytesSince(start))
 	return h
 }
@@ -88,15 +120,17 @@ func readPath(d *decoder) []Hash { return readList(d, 32, (*decoder).readHash) }
 
 type block struct {
 	header
-	descriptors []descriptor
-	transfers   []transfer
-	results     []byte
+	descriptors    []descriptor
+	transfers      []transfer
+	results        []byte
+	encodedResults [][]byte
 }
 
 func readBlock(d *decoder) *block {
-	value := &block{header: readHeader(d), descriptors: readList(d, 4096, readDescriptor), transfers: readList(d, 1<<18, readTransfer)}
+	value := &block{header: readHeader(d), descriptors: readList(d, 4096, readDescriptor), transfers: readList(d, 1<<20, readTransfer)}
 	for range value.transfers {
-		value.results = append(value.results, readResult(d))
+		result, encoded := readResult(d)
+		value.results, value.encodedResults = append(value.results, result), append(value.encodedResults, encoded)
 	}
 	return value
 }
@@ -139,6 +173,7 @@ func readVote(d *decoder) vote {
 type transactionProof struct {
 	transfer       transfer
 	result         byte
+	encodedResult  []byte
 	bucket, index  uint32
 	path           []Hash
 	descriptor     descriptor
@@ -146,7 +181,9 @@ type transactionProof struct {
 }
 
 func readTransactionProof(d *decoder) transactionProof {
-	return transactionProof{readUnsignedTransfer(d), readResult(d), d.readU32(), d.readU32(), readPath(d), readDescriptor(d), readPath(d)}
+	t := readUnsignedTransfer(d)
+	result, encoded := readResult(d)
+	return transactionProof{t, result, encoded, d.readU32(), d.readU32(), readPath(d), readDescriptor(d), readPath(d)}
 }
 
 type accountProof struct {

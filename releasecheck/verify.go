@@ -37,6 +37,10 @@ func (n *network) signTransfer(t *transfer, key ed25519.PrivateKey) {
 // passesStatelessChecks uses the standard library's Ed25519, which agrees with ZIP-215 on every honestly made signature.
 func (n *network) passesStatelessChecks(t *transfer) bool {
 	id := n.computeTransferID(t)
+	if sponsorship := hashTagged(tagSponsorship, id[:]); t.form == formPayout ||
+		t.form == formSponsored && (Hash(t.fields) == t.senderKey || !ed25519.Verify(t.fields, n.buildMessage("transfer", sponsorship[:]), t.sponsorSignature)) {
+		return false
+	}
 	return t.amount >= 1 && t.fee >= n.MinFee && t.amount+t.fee >= t.amount &&
 		ed25519.Verify(t.senderKey[:], n.buildMessage("transfer", id[:]), t.signature)
 }
@@ -106,7 +110,7 @@ func (n *network) verifyCertificate(encoded []byte) (*certificate, []uint32, err
 	if !n.verifySeal(&c.sealedHeader) {
 		return c, nil, errors.New("invalid seal")
 	}
-	maxListCount, _ := n.computeListLimits()
+	maxListCount, _ := n.computeListLimits(c.isVersion3)
 	for index := 1; index < len(c.listSet); index++ {
 		if compareHashes(c.listSet[index-1], c.listSet[index]) >= 0 || index >= maxListCount {
 			return c, nil, fmt.Errorf("list set is not ascending or exceeds %d hashes", maxListCount)
@@ -169,8 +173,11 @@ func (n *network) verifyInclusionList(encoded []byte) (inclusionList, error) {
 		return list, err
 	}
 	message := n.buildMessage("confirm", list.proposalHash[:])
-	if n.PipelineDepth > 0 {
+	if n.PipelineDepth > 0 || n.findEpoch(list.slot) != nil {
 		message = append(message, encodeU64(list.anchor)...)
+		if e := n.findEpoch(list.slot + 1); e != nil && e.index > 1 {
+			message = append(message, e.hash[:]...)
+		}
 	} else if list.anchor != list.slot {
 		return list, fmt.Errorf("anchor %d is not slot %d in version 1", list.anchor, list.slot)
 	}
@@ -185,7 +192,7 @@ func (n *network) verifyInclusionList(encoded []byte) (inclusionList, error) {
 func (n *network) verifyTransactionProof(h *header, encoded []byte) (Hash, byte, error) {
 	proof, err := decodeAll(encoded, readTransactionProof)
 	id := n.computeTransferID(&proof.transfer)
-	leaf := hashTagged(tagResultLeaf, id[:], []byte{proof.result})
+	leaf := hashTagged(tagResultLeaf, id[:], proof.encodedResult)
 	if err == nil && (!verifyMerklePath(h.descriptorRoot, proof.descriptor.leaf, proof.bucket, n.BucketCount, proof.descriptorPath) ||
 		!verifyMerklePath(proof.descriptor.resultRoot, leaf, proof.index, proof.descriptor.transactionCount, proof.path)) {
 		err = errors.New("invalid Merkle path")

@@ -81,6 +81,13 @@ func (p *process) openBackupServer(chainLedger *ledger.Ledger, checkCurrent func
 			_, _ = durablefile.JSON{Value: inputs}.WriteTo(writer)
 		}
 	})
+	routes.HandleFunc(path+"/epochs", func(writer http.ResponseWriter, _ *http.Request) {
+		if history, err := readEpochHistory(chainLedger.Records.Epochs); err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+		} else {
+			_, _ = durablefile.JSON{Value: history}.WriteTo(writer)
+		}
+	})
 	url := strings.NewReader("http://" + listener.Addr().String() + path)
 	return func(ctx context.Context) error { return serveRoutes(ctx, listener, routes) },
 		durablefile.Replace(p.directory.GetPath(backupURLFileName), durablefile.Private, url)
@@ -108,8 +115,12 @@ func BackUpState(ctx context.Context, configuration *config.Config, outputDirect
 		return summary, fmt.Errorf("the answer with status %d has no certificate: %w", response.StatusCode, err)
 	}
 	inputs, inputsErr := requestNextInputs(ctx, configuration.DataDirectory, certificate.Header.Number)
+	history, chain, err := requestEpochHistory(ctx, configuration.DataDirectory, chain)
+	if err != nil {
+		return summary, err
+	}
 	if summary, err = genesis.WriteFinalState(outputDirectory, chain, bufio.NewReader(response.Body), &certificate); err == nil {
-		err = writeNextInputs(outputDirectory, func() (*nextInputs, error) { return inputs, inputsErr })
+		err = cmp.Or(history.Save(outputDirectory), writeNextInputs(outputDirectory, func() (*nextInputs, error) { return inputs, inputsErr }))
 	}
 	if reason := response.Header.Get(staleHeader); err == nil && reason != "" {
 		err = fmt.Errorf("%s has the state after number %d of %s, which may be out of date (%s); back up another producer",

@@ -60,7 +60,7 @@ func TestExportReadsItsInputsBeforeTheState(t *testing.T) {
 	var inputsNumber uint64
 	_, err := runExport(t.Context(), export.Options{DataDirectory: fstest.MapFS{}, FirstNumber: 1, ReadBlock: func(uint64) (*wire.FinalBlock, error) {
 		return &wire.FinalBlock{Certificate: protocol.Certificate{Header: protocol.Header{Number: 7}}}, nil
-	}}, func(number uint64) (*nextInputs, error) {
+	}}, &genesis.EpochHistory{}, func(number uint64) (*nextInputs, error) {
 		inputsNumber = number
 		return &nextInputs{}, nil
 	})

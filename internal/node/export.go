@@ -65,8 +65,17 @@ func ExportGatewayState(ctx context.Context, configuration *config.Config, optio
 	defer func() { err = errors.Join(err, p.closeAll()) }()
 	if err := p.openStorage(api.RoleGateway); errors.Is(err, storage.ErrLocked) {
 		options.ReadBlock = func(number uint64) (*wire.FinalBlock, error) { return requestExportedBlock(ctx, path, number) }
-		return runExport(ctx, options, func(number uint64) (*nextInputs, error) { return requestNextInputs(ctx, path, number) })
+		var history *genesis.EpochHistory
+		if history, options.Chain, err = requestEpochHistory(ctx, path, options.Chain); err != nil {
+			return nil, err
+		}
+		return runExport(ctx, options, history, func(number uint64) (*nextInputs, error) { return requestNextInputs(ctx, path, number) })
 	} else if err != nil {
+		return nil, err
+	}
+	options.Chain = p.records.Epochs.Chain
+	history, err := readEpochHistory(p.records.Epochs)
+	if err != nil {
 		return nil, err
 	}
 	store, err := blockstore.OpenForReading(blockstore.Config{Chain: options.Chain, Database: p.database, Logger: p.logger})
@@ -74,11 +83,11 @@ func ExportGatewayState(ctx context.Context, configuration *config.Config, optio
 		return nil, err
 	}
 	options.ReadBlock = func(number uint64) (*wire.FinalBlock, error) { return readExportedBlock(store, p.records, number) }
-	return runExport(ctx, options, func(number uint64) (*nextInputs, error) { return readNextInputs(store, p.records, number) })
+	return runExport(ctx, options, history, func(number uint64) (*nextInputs, error) { return readNextInputs(store, p.records, number) })
 }
 
-// runExport is export.Run with the inputs of the next blocks. It reads those first, because a running gateway soon deletes them.
-func runExport(ctx context.Context, options export.Options, readInputs func(number uint64) (*nextInputs, error)) (*export.Result, error) {
+// runExport is export.Run with the epochs and the inputs of the next blocks. It reads those first, because a running gateway soon deletes them.
+func runExport(ctx context.Context, options export.Options, history *genesis.EpochHistory, readInputs func(number uint64) (*nextInputs, error)) (*export.Result, error) {
 	var inputs *nextInputs
 	var inputsErr error
 	options.OnNumber = func(number uint64) { inputs, inputsErr = readInputs(number) }
@@ -86,5 +95,5 @@ func runExport(ctx context.Context, options export.Options, readInputs func(numb
 	if err != nil {
 		return result, err
 	}
-	return result, writeNextInputs(options.OutputDirectory, func() (*nextInputs, error) { return inputs, inputsErr })
+	return result, cmp.Or(history.Save(options.OutputDirectory), writeNextInputs(options.OutputDirectory, func() (*nextInputs, error) { return inputs, inputsErr }))
 }

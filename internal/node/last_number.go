@@ -6,7 +6,10 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/tools/succession"
 )
 
 const lastNumberFormat = "bucketchain/last-number/v1"
@@ -18,8 +21,13 @@ type lastNumberFile struct {
 	LastNumber uint64 `json:"last_number"`
 }
 
+// getLastNumberPath leaves the file from before a migration to the releases that cannot run version 3.
 func (m *Member) getLastNumberPath() string {
-	return filepath.Join(filepath.Dir(m.keysFile), fmt.Sprintf("%s.%s.last-number.json", m.Keys.Name, m.Chain.ID))
+	suffix := ""
+	if m.Chain.GetMigration() != nil {
+		suffix = "-v3"
+	}
+	return filepath.Join(filepath.Dir(m.keysFile), fmt.Sprintf("%s.%s.last-number%s.json", m.Keys.Name, m.Chain.ID, suffix))
 }
 
 // readLastNumber returns the lowest argument of SaveLastNumber, or nil.
@@ -39,4 +47,21 @@ func (m *Member) SaveLastNumber(lastNumber uint64) error {
 		return err
 	}
 	return durablefile.Replace(m.getLastNumberPath(), durablefile.Public, durablefile.JSON{Value: lastNumberFile{lastNumberFormat, lastNumber}})
+}
+
+// SignStopStatement durably ends the signing of a stopped host after number, and returns its statement and its latest
+// final number. With nil, number is the lowest true one.
+func (m *Member) SignStopStatement(directory *storage.Directory, number *uint64) (_ *succession.Statement, finalNumber uint64, _ error) {
+	stored, err := ReadHostFinality(directory, m.Chain)
+	if err != nil {
+		return nil, 0, err
+	}
+	lastNumber, err := signer.RecordLastNumber(directory, m.Chain, m.Index, stored.Latest.Header.Number, number)
+	if err == nil {
+		err = m.SaveLastNumber(lastNumber)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	return succession.SignStatement(stored.Chain, m.Index, m.GetCheckerKeys(), lastNumber, stored.Latest, stored.RecentHeaders...), stored.Latest.Header.Number, nil
 }

@@ -1,15 +1,11 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
-	"net/http"
 	"path/filepath"
 	"slices"
 
@@ -64,19 +60,8 @@ func readNextInputs(store *blockstore.Store, certificates *records.Store, number
 
 // requestNextInputs is readNextInputs on a running node.
 func requestNextInputs(ctx context.Context, dataDirectory string, number uint64) (*nextInputs, error) {
-	ctx, cancel := context.WithTimeout(ctx, backupTimeout)
-	defer cancel()
-	response, err := requestBackup(ctx, dataDirectory, fmt.Sprint("/inputs/", number))
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	data, err := io.ReadAll(response.Body)
-	if err != nil || response.StatusCode != http.StatusOK {
-		return nil, cmp.Or(err, fmt.Errorf("status %d: %.300s", response.StatusCode, data))
-	}
 	inputs := &nextInputs{}
-	return inputs, json.Unmarshal(data, inputs)
+	return inputs, requestBackupJSON(ctx, dataDirectory, fmt.Sprint("/inputs/", number), inputs)
 }
 
 // writeNextInputs adds the result of readInputs to the exported state in directory, which stays there after an error.

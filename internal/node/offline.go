@@ -35,6 +35,8 @@ func CheckDataDirectory(path string) error {
 
 // StoredFinality is what a stopped node knows about the end of its chain.
 type StoredFinality struct {
+	// Chain has the epochs that the node stores.
+	Chain *protocol.Chain
 	// Latest is verified.
 	Latest   *protocol.Certificate
 	HasAlarm bool
@@ -75,7 +77,7 @@ func readFinality(path string, recordFileSystem storage.FileSystem, chain *proto
 	}
 	parent, hasAlarm, err := signer.ReadFinality(recordFileSystem)
 	if parent != nil && parent.Header.Number > stored.Latest.Header.Number {
-		stored.Latest, err = parent, cmp.Or(err, chain.VerifyCertificate(parent))
+		stored.Latest, err = parent, cmp.Or(err, stored.Chain.VerifyCertificate(parent))
 	}
 	stored.HasAlarm = stored.HasAlarm || hasAlarm
 	return stored, err
@@ -94,6 +96,7 @@ func readDatabaseFinality(path string, chain *protocol.Chain) (stored StoredFina
 	if err != nil {
 		return stored, fmt.Errorf("%s: %w", path, err)
 	}
+	stored.Chain = store.Epochs.Chain
 	if stored.Latest, err = store.GetHighestCertificate(); err != nil {
 		return stored, err
 	}
@@ -107,9 +110,9 @@ func readDatabaseFinality(path string, chain *protocol.Chain) (stored StoredFina
 	}
 	alarm, err := finality.ReadAlarm(database)
 	if stored.HasAlarm = alarm != nil; stored.HasAlarm {
-		stored.Invalid, err = findInvalidFinalBlock(alarm, store, chain)
+		stored.Invalid, err = findInvalidFinalBlock(alarm, store, stored.Chain)
 	}
-	return stored, cmp.Or(err, chain.VerifyCertificate(stored.Latest))
+	return stored, cmp.Or(err, stored.Chain.VerifyCertificate(stored.Latest))
 }
 
 func findInvalidFinalBlock(alarm *api.Alarm, store *records.Store, chain *protocol.Chain) (*succession.InvalidBlock, error) {
@@ -139,6 +142,7 @@ func useStoppedLedger(ctx context.Context, configuration *config.Config, use fun
 	if err := p.openStorage(api.RoleProducer); err != nil {
 		return err
 	}
+	chain = p.records.Epochs.SelectChain(chain)
 	stored, err := producer.OpenLedger(producer.Options{
 		Chain: chain, FileSystem: p.directory, Database: p.database, Records: p.records, Logger: p.logger, Settings: configuration.Producer,
 		LoadGenesisState: func() (*state.State, error) { return p.loadGenesisState(ctx) },
@@ -170,6 +174,9 @@ func ExportState(ctx context.Context, configuration *config.Config, outputDirect
 		if summary, err = genesis.WriteFinalState(outputDirectory, chain, snapshot, certificate); err != nil {
 			return err
 		}
+		if err := saveEpochHistory(stored.Records.Epochs, outputDirectory); err != nil {
+			return err
+		}
 		return writeNextInputs(outputDirectory, func() (*nextInputs, error) { return readNextInputs(stored.Store, stored.Records, summary.Number) })
 	})
 	return summary, err
@@ -178,21 +185,17 @@ func ExportState(ctx context.Context, configuration *config.Config, outputDirect
 // RestoreState moves a stopped producer forward to the verified state in inputDirectory.
 func RestoreState(ctx context.Context, configuration *config.Config, inputDirectory string) (summary genesis.StateSummary, err error) {
 	err = useStoppedLedger(ctx, configuration, func(chain *protocol.Chain, stored *ledger.Ledger) error {
-		leaves, certificate, err := genesis.ReadFinalState(inputDirectory, chain)
+		if err := restoreEpochHistory(stored.Records.Epochs, inputDirectory); err != nil {
+			return err
+		}
+		accounts, certificate, loaded, err := genesis.LoadFinalState(inputDirectory, chain)
 		if err != nil {
 			return err
 		}
 		header := &certificate.Header
-		summary = genesis.StateSummary{Header: header}
-		for _, leaf := range leaves {
-			_ = summary.AddAccount(leaf)
-		}
+		summary = loaded
 		if number := stored.Store.GetHead().Header.Number; number >= header.Number {
 			return fmt.Errorf("%s already has number %d, and the backup has number %d", configuration.DataDirectory, number, header.Number)
-		}
-		accounts, err := state.Build(header.Number, leaves)
-		if err != nil {
-			return err
 		}
 		if err := restoreNextInputs(inputDirectory, chain, header.Number, stored); err != nil {
 			return err

@@ -44,6 +44,8 @@ type record struct {
 	IsForced bool `json:"is_forced,omitzero"`
 	// IsPartial reports that the host has lost its record, and that this one has only what it has signed since. It counts as lost.
 	IsPartial bool `json:"is_partial,omitzero"`
+	// IsMigrated reports that the record has been converted for the chain's migration to version 3.
+	IsMigrated bool `json:"is_migrated,omitzero"`
 	// Alarm, if not empty, is the reason for which the host never signs again on this chain.
 	Alarm string `json:"alarm,omitempty"`
 }
@@ -90,6 +92,9 @@ func (l *requiredList) getFirstAnchor() uint64 { return max(l.getSlot(), l.First
 
 // getVersion returns the lowest version of the JSON form that can hold r. The log and exports share that form.
 func (r *record) getVersion() int {
+	if r.IsMigrated {
+		return 3
+	}
 	if len(r.PeerLimits) > 0 || r.IsForced || r.IsPartial || r.CopiedLastNumber != nil {
 		return 2
 	}
@@ -188,7 +193,7 @@ func (r *record) merge(other *record) {
 	}
 	r.VotedNumber = max(r.VotedNumber, other.VotedNumber)
 	r.IsForced = (r.IsForced || other.IsForced) && r.VotedNumber == 0
-	r.IsPartial = r.IsPartial || other.IsPartial
+	r.IsPartial, r.IsMigrated = r.IsPartial || other.IsPartial, r.IsMigrated || other.IsMigrated
 	r.Floors = Floors{max(r.MinHeight, other.MinHeight), max(r.MinNumber, other.MinNumber), max(r.MinSlot, other.MinSlot)}
 	switch height := other.getHeight(); {
 	case height > r.getHeight():

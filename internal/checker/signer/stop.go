@@ -33,14 +33,25 @@ func RecordLastNumber(fileSystem storage.FileSystem, chain *protocol.Chain, host
 	if stored.IsForced {
 		return 0, newRefusal("the signing record is from 'record create' and has no vote, so the host does not know its votes")
 	}
-	// A record from recovery lacks the earlier votes, which are on numbers below MinNumber.
-	votedNumber := max(stored.VotedNumber, max(stored.MinNumber, 1)-1, finalNumber)
+	votedNumber := max(stored.getVotedNumberLimit(), finalNumber)
 	limit := *cmp.Or(lastNumber, &votedNumber)
 	if limit < votedNumber {
 		return 0, newRefusal("the host may have voted on number %d, which is above %d", votedNumber, limit)
 	}
 	stored.merge(&record{ChainID: chain.ID, LastNumber: &limit})
 	return *stored.LastNumber, log.Replace(stored.encode())
+}
+
+// getVotedNumberLimit covers a record from recovery, which lacks the earlier votes. They are on numbers below MinNumber.
+func (r *record) getVotedNumberLimit() uint64 { return max(r.VotedNumber, max(r.MinNumber, 1)-1) }
+
+// ReadVotedNumber returns the highest number on which the record of a stopped host shows that it may have voted.
+func ReadVotedNumber(fileSystem storage.FileSystem, chain *protocol.Chain, host int) (uint64, error) {
+	log, stored, err := openRecord(fileSystem, chain, host, slog.Default())
+	if log == nil {
+		return 0, err
+	}
+	return stored.getVotedNumberLimit(), log.Close()
 }
 
 func (r *record) checkLastNumber(number uint64) error {

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -84,7 +85,7 @@ func ImportRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int
 	if err != nil {
 		return err
 	}
-	if err := imported.checkOwner(chain, host); err != nil {
+	if err := cmp.Or(imported.checkOwner(chain, host), imported.migrate(chain)); err != nil {
 		return err
 	}
 	log, stored, err := openRecord(fileSystem, chain, host, slog.Default())
@@ -169,7 +170,7 @@ func readRecord(fileSystem storage.FileSystem, logger *slog.Logger) (*storage.Fi
 // openRecord returns the host's record, compacted. If the record is lost, it returns a nil log
 // and an empty partial record. A record that its two copies cannot restore counts as lost and is renamed.
 func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int, logger *slog.Logger) (*storage.FileLog, *record, error) {
-	owner := &record{ChainID: chain.ID, NodeKey: chain.GetGenesisEpoch().Hosts[host].NodeKey, IsPartial: true}
+	owner := &record{ChainID: chain.ID, NodeKey: chain.GetGenesisEpoch().Hosts[host].NodeKey, IsPartial: true, IsMigrated: chain.GetMigration() != nil}
 	log, stored, err := readRecord(fileSystem, logger)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -180,7 +181,7 @@ func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int, 
 	case err != nil:
 		return nil, nil, err
 	}
-	if err = stored.checkOwner(chain, host); err == nil {
+	if err = cmp.Or(stored.checkOwner(chain, host), stored.migrate(chain)); err == nil {
 		stored.prune(chain)
 		err = log.Replace(stored.encode())
 	}

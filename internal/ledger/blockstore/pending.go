@@ -25,6 +25,10 @@ func (s *Store) GetVoid() (*protocol.VoidCertificate, error) {
 	if _, err := s.getRecord(makeKey(tableVoid), void); err != nil || void.ParentHash != s.GetHead().Header.Hash() {
 		return nil, err
 	}
+	// A void certificate from before a migration does not count after it.
+	if migration := s.Chain.GetMigration(); migration != nil && void.ParentHash == migration.Last.Header.Hash() && s.Chain.GetChildEpoch(&migration.Last.Header).VerifyVoidCertificate(void) != nil {
+		return nil, nil
+	}
 	return void, nil
 }
 

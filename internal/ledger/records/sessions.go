@@ -26,6 +26,9 @@ func (s session) encode() storage.Entry {
 // readFormat returns the format record, which is nil in a new database. It fails for an unknown version.
 func (s *Store) readFormat() ([]byte, error) {
 	format, err := s.database.Get(makeKey(tableFormat))
+	if err == nil && len(format) == migratedFormatSize && format[0] == migratedFormatVersion {
+		return format, s.checkMigratedFormat(format)
+	}
 	if isKnown := len(format) == 1 && format[0] == formatVersion || len(format) == 9 && format[0] == 1; format != nil && !isKnown {
 		return nil, fmt.Errorf("%w: format record is %x, expected version %d", storage.ErrFormat, format, formatVersion)
 	}
@@ -35,7 +38,7 @@ func (s *Store) readFormat() ([]byte, error) {
 // upgradeFormat checks the format, and adds the sessions of version 1, which started at the multiples of 2^32.
 func (s *Store) upgradeFormat() error {
 	format, err := s.readFormat()
-	if err != nil || len(format) == 1 {
+	if err != nil || len(format) == 1 || len(format) == migratedFormatSize {
 		return err
 	}
 	entries := []storage.Entry{{Key: makeKey(tableFormat), Value: []byte{formatVersion}}}

@@ -67,7 +67,7 @@ func Open(database storage.Database, chain *protocol.Chain, retention Retention)
 	if err := retention.Validate(); err != nil {
 		return nil, err
 	}
-	return loadStore(database, chain, retention, (*Store).upgradeFormat, (*Store).loadLatestCertificate, (*Store).loadIndex, (*Store).startSession)
+	return loadStore(database, chain, retention, (*Store).upgradeFormat, (*Store).loadLatestCertificate, (*Store).loadIndex, (*Store).startSession, (*Store).migrate)
 }
 
 // OpenForReading returns a store that supports only lookups of certificates and records. It converts nothing.

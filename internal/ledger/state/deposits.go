@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 
@@ -163,4 +164,17 @@ func (m *Manifest) decodeDepositChunk(index int, chunk []byte) ([]protocol.Trans
 		deposits[position].RemoveSignatures()
 	}
 	return deposits, nil
+}
+
+// ReadSnapshotAs is ReadSnapshot for the state after header. The file may have an earlier number with the same root.
+// Unlike Build, it keeps the queued deposits.
+func ReadSnapshotAs(reader io.Reader, header *protocol.Header) (*State, error) {
+	s, err := ReadSnapshot(reader)
+	if err != nil {
+		return nil, err
+	}
+	if s.number = header.Number; !s.IsAfter(header) {
+		return nil, fmt.Errorf("%w: state root is %x, expected %s", ErrInvalidSnapshot, s.root, header.StateRoot)
+	}
+	return s, nil
 }

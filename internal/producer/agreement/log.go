@@ -33,6 +33,8 @@ type logRecord struct {
 	FirstHeight uint64
 	// NonVotingHeight is Log.NonVotingHeight.
 	NonVotingHeight uint64
+	// IsMigrated is set after the chain's migration to version 3, in which no earlier message counts.
+	IsMigrated bool `cbor:",omitempty"`
 }
 
 // CreateLog creates the empty write-ahead log of a producer whose keys have never signed.
@@ -58,6 +60,8 @@ type Log struct {
 	// size is the size of the records that were appended since the log was last replaced.
 	size        int
 	firstHeight uint64
+	// migrationHeight is that of the last block before the chain's migration, or 0.
+	migrationHeight uint64
 	// records holds the records from firstHeight on. pending holds the encodings of those that await a write.
 	records   []*logRecord
 	pending   [][]byte
@@ -68,7 +72,10 @@ type Log struct {
 // OpenLog opens the write-ahead log. One that is missing or corrupt, or that belongs to another chain or producer,
 // counts as lost.
 func OpenLog(environment *environment.Environment, fileSystem storage.FileSystem) (*Log, error) {
-	l := &Log{fileSystem: fileSystem, environment: environment}
+	l, migration := &Log{fileSystem: fileSystem, environment: environment}, environment.Chain.GetMigration()
+	if migration != nil {
+		l.migrationHeight, l.NonVotingHeight = migration.Last.Header.Height, migration.Last.Header.Height
+	}
 	file, encodings, err := storage.OpenLog(fileSystem, LogFileName)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -85,7 +92,10 @@ func OpenLog(environment *environment.Environment, fileSystem storage.FileSystem
 		if err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
-		l.records, l.size, l.NonVotingHeight = append(l.records, record), l.size+len(encoded), record.NonVotingHeight
+		if l.size += len(encoded); migration != nil && !record.IsMigrated {
+			continue
+		}
+		l.records, l.NonVotingHeight = append(l.records, record), record.NonVotingHeight
 		l.Release(record.FirstHeight)
 	}
 	if slices.ContainsFunc(l.records, l.isForeignRecord) {
@@ -103,7 +113,7 @@ func (l *Log) isForeignRecord(record *logRecord) bool {
 
 func (l *Log) discard(cause error) error {
 	l.environment.Logger.Error("write-ahead log is unusable and counts as lost", "file", LogFileName, "error", cause)
-	*l = Log{fileSystem: l.fileSystem, environment: l.environment}
+	*l = Log{fileSystem: l.fileSystem, environment: l.environment, migrationHeight: l.migrationHeight, NonVotingHeight: l.migrationHeight}
 	return l.fileSystem.Rename(LogFileName, LogFileName+".corrupt")
 }
 
@@ -133,8 +143,9 @@ func (l *Log) IsLost() bool { return l.file == nil }
 // GetFirstHeight returns the lowest height whose messages the log has kept.
 func (l *Log) GetFirstHeight() uint64 { return l.firstHeight }
 
-// GetLastHeight returns the highest height of a kept message, or 0.
-func (l *Log) GetLastHeight() (height uint64) {
+// GetLastHeight returns the highest height of a kept message or of the last block before a migration, or 0.
+func (l *Log) GetLastHeight() uint64 {
+	height := l.migrationHeight
 	for _, record := range l.records {
 		height = max(height, record.Height)
 	}
@@ -167,6 +178,7 @@ func (l *Log) listMessages(instanceID protocol.InstanceID) (messages []ordering.
 // append runs onDurable once messages are synced. Callbacks run in the order of the calls.
 func (l *Log) append(messages *wire.Ordering, onDurable func()) {
 	record := &logRecord{InstanceID: messages.GetInstanceID(), Messages: messages.Messages, FirstHeight: l.firstHeight, NonVotingHeight: l.NonVotingHeight}
+	record.IsMigrated = l.environment.Chain.GetMigration() != nil
 	l.records, l.pending, l.callbacks = append(l.records, record), append(l.pending, record.encode()), append(l.callbacks, onDurable)
 	l.flush()
 }

@@ -99,6 +99,7 @@ func (a *auditor) run(ctx context.Context) error {
 		{"comparing votes", a.checkVotes},
 		{"verifying inclusion lists", a.collectLists},
 		{"replaying the final blocks", a.replayChain},
+		{"comparing the treasury with the bonds", a.checkTreasury},
 	} {
 		a.PrintProgress("audit: %s", stage.name)
 		err := stage.run(ctx)

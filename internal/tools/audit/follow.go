@@ -56,6 +56,11 @@ type follower struct {
 
 // Follow audits the chain as it grows, until ctx ends or the state directory fails. Findings go to the log and the metrics.
 func Follow(ctx context.Context, options FollowOptions) (err error) {
+	if options.SnapshotDirectory != "" {
+		if options.Chain, err = genesis.ExtendChain(options.SnapshotDirectory, options.Chain); err != nil {
+			return err
+		}
+	}
 	store, err := openFollowStore(options.StateDirectory, options.Chain.ID, options.Logger)
 	if err != nil {
 		return err

@@ -148,6 +148,9 @@ func (r *streamReader) addEvidence(served api.Evidence) error {
 }
 
 func (r *streamReader) addFraudProof(served api.FraudProof) error {
+	if r.isSupersededProof(served.Proof) {
+		return nil
+	}
 	var proof protocol.FraudProof
 	return r.verifyRecord(served.Proof, &proof, func() error {
 		fraud, err := r.Chain.VerifyFraudProof(&proof)

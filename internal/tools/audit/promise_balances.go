@@ -1,6 +1,12 @@
 package audit
 
-import "github.com/sitarapay/bucketchain/internal/tools/history"
+import (
+	"context"
+	"math/bits"
+
+	"github.com/sitarapay/bucketchain/internal/tools/history"
+	"github.com/sitarapay/bucketchain/protocol"
+)
 
 // checkBalances compares balances that clients verified with the ledger, which is at the position that they name.
 func (a *auditor) checkBalances(balances []*history.Balance) {
@@ -49,4 +55,28 @@ func (a *auditor) checkSupply() {
 	isFinalState := a.ledger.computeRoot() == a.final[a.getFinalNumber()].Header.StateRoot
 	a.report.check(PromiseSupply, isFinalState && !isOverflow && total == a.Chain.TotalSupply,
 		"replayed balances and burned fees total %d, total_supply is %d, and the final state is the replayed one: %t", total, a.Chain.TotalSupply, isFinalState)
+}
+
+// checkTreasury checks that the treasury covers every bond and forfeit of the last final block's epoch. Nodes keep only
+// the latest epochs' tables, so an audit that takes longer omits this check.
+func (a *auditor) checkTreasury(ctx context.Context) error {
+	epoch := a.Chain.GetEpoch(a.getFinalNumber())
+	for index := 0; epoch.Record != nil && index < len(a.nodes); index++ {
+		state, err := request(ctx, a, a.nodes[index], func(ctx context.Context) (*protocol.EpochState, error) {
+			return a.nodes[index].GetEpochState(ctx, epoch.Index)
+		})
+		if err != nil || !a.report.check(PromiseServedData, state.Table.Hash() == epoch.Record.TableHash, "%s serves a wrong bond table of epoch %d", a.nodes[index].URL, epoch.Index) {
+			continue
+		}
+		claimed, overflow := state.Table.ForfeitedTotal, uint64(0)
+		for _, bond := range state.Table.Bonds {
+			var carry uint64
+			claimed, carry = bits.Add64(claimed, bond.Balance, 0)
+			overflow |= carry
+		}
+		treasury, _ := a.ledger.getAccount(treasuryKey)
+		a.report.check(PromiseSupply, overflow == 0 && claimed <= treasury.Balance, "the treasury has %d, but the bonds and forfeits of epoch %d total %d", treasury.Balance, epoch.Index, claimed)
+		break
+	}
+	return nil
 }

@@ -36,6 +36,9 @@ func (a *auditor) checkFraudProofs(ctx context.Context) error {
 	lowestHostHeights := map[*node]uint64{}
 	visit := func(node *node, page *api.FraudProofPage) string {
 		for _, served := range page.FraudProofs {
+			if a.isSupersededProof(served.Proof) {
+				continue
+			}
 			proof, err := proofs.add(served.Proof, withEpochs(&a.Options, func(proof *protocol.FraudProof) error {
 				_, err := a.Chain.VerifyFraudProof(proof)
 				return err
@@ -81,4 +84,10 @@ func (a *auditor) checkFraudProofs(ctx context.Context) error {
 	}
 	a.report.FraudProofCount = len(a.accused)
 	return nil
+}
+
+// isSupersededProof reports a proof against a header that a migration has superseded, which nodes keep.
+func (a *auditor) isSupersededProof(encoded []byte) bool {
+	var proof protocol.FraudProof
+	return a.Chain.GetMigration() != nil && protocol.DecodeAliased(encoded, &proof) == nil && a.isSuperseded(&proof.Header)
 }

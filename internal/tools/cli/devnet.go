@@ -24,7 +24,7 @@ func newDevnetCommand() *cobra.Command {
 		Long: `Create a test network in --dir, or resume the one there, and run every node as its own process on loopback.
 
 It writes devnet.json once a block is final and runs until SIGINT or SIGTERM. It does not restart nodes that die.
-Anyone can compute the keys of its accounts.`,
+A flag of protocol version 3 migrates an existing network of an earlier version. Anyone can compute the keys of its accounts.`,
 		Example: "  bucketchain devnet --demo\n  bucketchain devnet --dir devnet --producers 8 --hosts 16 --checkers 20000 --buckets 100",
 		Args:    cobra.NoArgs,
 	}

@@ -33,8 +33,8 @@ Only a min_fee of 0 becomes the default.`,
 		if err != nil {
 			return err
 		}
-		if predecessor.GetFirstEpochState() != nil {
-			return errors.New("the predecessor has protocol version 3, and this release cannot carry its stakes over to a successor")
+		if err := checkPredecessorVersion(predecessor); err != nil {
+			return err
 		}
 		if builder.inputs.Parameters, err = overrideParameters(predecessor.GetLatestEpoch().Parameters, command.Flags()); err != nil {
 			return err
@@ -61,4 +61,12 @@ func overrideParameters(parameters protocol.Parameters, given *pflag.FlagSet) (_
 		}
 	})
 	return parameters, err
+}
+
+// checkPredecessorVersion refuses a successor that would leave the stakes in the treasury without their bonds.
+func checkPredecessorVersion(predecessor *protocol.Chain) error {
+	if predecessor.GetFirstEpochState() != nil {
+		return errors.New("the predecessor has protocol version 3, and this release cannot carry its stakes over to a successor")
+	}
+	return nil
 }

@@ -7,20 +7,18 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/node"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
-	"github.com/sitarapay/bucketchain/internal/tools/succession"
 )
 
 func newRecordStopCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "stop",
-		Short: "End this host's signing on its chain, and write the statement that a successor genesis needs",
+		Short: "End this host's signing on its chain, and write the statement that a migration or a successor genesis needs",
 		Long: `Store a last number in the signing record and beside the keys, and write the signed statement NAME.stop.json.
 
 The host may run again, and then signs nothing for a higher number. Once a third of the stake has done this, the chain
-ends for good. Repeating the command can lower the number, but never raises it.
+ends for good, unless it migrates. Repeating the command can lower the number, but never raises it.
 
 If the chain is running, start the host again and wait until it is ready before you hand the statement over. Its peers
 then hold the number too, and return it if this machine is lost.`,
@@ -29,7 +27,7 @@ then hold the number too, and return it if this machine is lost.`,
 	output, flags := NewOutput(command), command.Flags()
 	outputDirectory := flags.String("dir", "", "output `directory`")
 	number := flags.Uint64("number", 0, "the last number (default: the highest that the host has voted on or seen final)")
-	isConfirmed := flags.Bool("permanently", false, "confirm that the operators have agreed on a successor")
+	isConfirmed := flags.Bool("permanently", false, "confirm that the operators have agreed on a migration or a successor")
 	requireFlags(command, "dir")
 	return addRecordAction(command, func(member *node.Member, directory *storage.Directory) error {
 		if !*isConfirmed {
@@ -41,25 +39,17 @@ then hold the number too, and return it if this machine is lost.`,
 		if err := node.CheckDataDirectory(directory.GetPath("")); err != nil {
 			return fmt.Errorf("%w; an imported record may lack later votes, so first run the host there until it has the latest final block", err)
 		}
-		stored, err := node.ReadHostFinality(directory, member.Chain)
+		statement, finalNumber, err := member.SignStopStatement(directory, number)
 		if err != nil {
 			return err
 		}
-		latest := stored.Latest
-		lastNumber, err := signer.RecordLastNumber(directory, member.Chain, member.Index, latest.Header.Number, number)
+		path, err := statement.Save(*outputDirectory)
 		if err != nil {
 			return err
 		}
-		if err := member.SaveLastNumber(lastNumber); err != nil {
-			return err
-		}
-		path, err := succession.SignStatement(member.Chain, member.Index, member.GetCheckerKeys(), lastNumber, latest, stored.RecentHeaders...).Save(*outputDirectory)
-		if err != nil {
-			return err
-		}
-		result := map[string]any{"last_number": lastNumber, "final_number": latest.Header.Number, "statement_file": path}
+		result := map[string]any{"last_number": statement.LastNumber, "final_number": finalNumber, "statement_file": path}
 		return output.PrintResult(result, func(writer io.Writer) {
-			fmt.Fprintf(writer, "%s signs for no number above %d, and has seen %d final\nHand over %s\n", member.Keys.Name, lastNumber, latest.Header.Number, path)
+			fmt.Fprintf(writer, "%s signs for no number above %d, and has seen %d final\nHand over %s\n", member.Keys.Name, statement.LastNumber, finalNumber, path)
 		})
 	})
 }

@@ -31,6 +31,7 @@ func NewRootCommand() *cobra.Command {
 		newGenesisCommand(),
 		newInitCommand(),
 		newKeysCommand(),
+		newMigrateCommand(),
 		newOddsCommand(),
 		newProducerCommand(),
 		newWalletCommand(),

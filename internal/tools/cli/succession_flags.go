@@ -45,6 +45,9 @@ func (f *successionFlags) verifySuccession(file *protocol.Genesis, genesisDirect
 	if err != nil {
 		return err
 	}
+	if err := checkPredecessorVersion(chain); err != nil {
+		return err
+	}
 	evidence, err := f.loadEvidence(chain, genesisDirectory)
 	if err != nil {
 		return err

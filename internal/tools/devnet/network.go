@@ -117,17 +117,26 @@ func (n *Network) Stop() error {
 	if wasStopped {
 		return nil
 	}
-	removeError := n.removeManifest()
-	stopErrors := make([]error, len(n.children)) // children no longer changes
+	err := n.stopNodes()
+	n.ports.Release()
+	return errors.Join(err, n.lock.Unlock())
+}
+
+// stopNodes removes devnet.json and stops every running node.
+func (n *Network) stopNodes() error {
+	n.mutex.Lock()
+	children := slices.Clone(n.children)
+	n.isPublished = false
+	n.mutex.Unlock()
+	removeError, stopErrors := n.removeManifest(), make([]error, len(children))
 	var group sync.WaitGroup
-	for index, started := range n.children {
+	for index, started := range children {
 		if started != nil {
 			group.Go(func() { stopErrors[index] = started.stop() })
 		}
 	}
 	group.Wait()
-	n.ports.Release()
-	return errors.Join(removeError, errors.Join(stopErrors...), n.lock.Unlock())
+	return errors.Join(removeError, errors.Join(stopErrors...))
 }
 
 // writeManifest does nothing before the first final block. The caller holds mutex.

@@ -37,9 +37,8 @@ func (n *Network) waitForFinality(ctx context.Context, httpClient *http.Client, 
 		var pending []string
 		timeout := stragglerTimeout
 		for index, status := range statuses {
-			if started := n.getChild(index); started.hasExited() && ctx.Err() == nil {
-				return fmt.Errorf("%s exited during the start (%s); the end of %s:\n%s",
-					nodes[index].Name, describeExit(started.exitError), nodes[index].LogFile, readLogTail(nodes[index].LogFile))
+			if err := n.checkRunning(index); err != nil && ctx.Err() == nil {
+				return err
 			}
 			highestNumber = max(highestNumber, status.FinalNumber)
 			if !status.Ready || status.FinalNumber <= startNumber {
@@ -96,4 +95,14 @@ func fetchStatuses(ctx context.Context, httpClient *http.Client, nodes []Node) [
 	}
 	group.Wait()
 	return statuses
+}
+
+// checkRunning returns an error with the end of the node's log if it has exited.
+func (n *Network) checkRunning(index int) error {
+	started := n.getChild(index)
+	if !started.hasExited() {
+		return nil
+	}
+	node := n.GetManifest().Nodes[index]
+	return fmt.Errorf("%s exited during the start (%s); the end of %s:\n%s", node.Name, describeExit(started.exitError), node.LogFile, readLogTail(node.LogFile))
 }

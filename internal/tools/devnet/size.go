@@ -29,13 +29,18 @@ func AddSizeFlags(flags *pflag.FlagSet, size *genesis.Size) {
 }
 
 // checkSizeFlags returns an error for each size flag that was given with a value other than that of chain.
+// The flags of version 3 may have any value before a migration.
 func checkSizeFlags(given *pflag.FlagSet, chain *protocol.Chain) error {
 	existing := pflag.NewFlagSet("existing", pflag.ContinueOnError)
 	size := genesis.GetSize(chain)
 	AddSizeFlags(existing, &size)
+	migrating := pflag.NewFlagSet("migrating", pflag.ContinueOnError)
+	if !size.Epochs.IsVersion3() {
+		genesis.AddEpochFlags(migrating, &genesis.EpochOptions{})
+	}
 	var conflicts []error
 	given.Visit(func(flag *pflag.Flag) {
-		if actual := existing.Lookup(flag.Name); actual != nil && actual.Value.String() != flag.Value.String() {
+		if actual := existing.Lookup(flag.Name); actual != nil && migrating.Lookup(flag.Name) == nil && actual.Value.String() != flag.Value.String() {
 			conflicts = append(conflicts, fmt.Errorf("--%s is %s, but the existing network has %s; omit the flag or use another --dir", flag.Name, flag.Value, actual.Value))
 		}
 	})

@@ -22,7 +22,7 @@ import (
 // Options configure Start. Directory and Size are required.
 type Options struct {
 	Directory string
-	// Size describes the network to create if Directory has none.
+	// Size describes the network to create if Directory has none. Its Epochs also migrate an existing one of version 1 or 2.
 	Size genesis.Size
 	// GatewayCount is the least count of gateways. A resumed network also starts all those that it had.
 	GatewayCount int
@@ -74,8 +74,16 @@ func (n *Network) launch(ctx context.Context) error {
 	if err := n.configureNodes(); err != nil {
 		return err
 	}
-	n.options.ReportProgress("starting %d producers, %d hosts and %d gateways", len(n.Chain.GetGenesisEpoch().Producers), len(n.Chain.GetGenesisEpoch().Hosts), len(n.manifest.Nodes)-len(n.Chain.GetGenesisEpoch().Producers)-len(n.Chain.GetGenesisEpoch().Hosts))
 	n.children = make([]*child, len(n.manifest.Nodes))
+	if err := n.migrateIfDue(ctx, n.options.Size.Epochs); err != nil {
+		return err
+	}
+	return n.startNodes(ctx, isNew)
+}
+
+// startNodes starts every node, waits for a new final block and writes devnet.json.
+func (n *Network) startNodes(ctx context.Context, isNew bool) error {
+	n.options.ReportProgress("starting %d producers, %d hosts and %d gateways", len(n.Chain.GetGenesisEpoch().Producers), len(n.Chain.GetGenesisEpoch().Hosts), len(n.manifest.Nodes)-len(n.Chain.GetGenesisEpoch().Producers)-len(n.Chain.GetGenesisEpoch().Hosts))
 	for index := range n.children {
 		if err := n.StartNode(index); err != nil {
 			return err

@@ -11,7 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// This file computes the fee that each failed transfer burned: the signed one, or the sender's whole balance if that was less.
+// This file computes the fee that each failed transfer before version 3 burned: the signed one, or the sender's whole balance if that was less.
 
 // balanceChange is one transfer's effect on an account.
 type balanceChange struct {
@@ -26,7 +26,7 @@ func (t *transferTable) computePaidFees() (map[blockstore.Position]uint64, error
 	changes := map[protocol.Address][]balanceChange{}
 	err := visitBlocks(t.ctx, t.FirstNumber, t.Number, t.ReadBlock, func(final *wire.FinalBlock) error {
 		for index, result := range final.Block.Results {
-			if result == protocol.ResultFailed {
+			if result == protocol.ResultFailed && final.Block.PaidFees == nil {
 				changes[final.Block.Transfers[index].Sender.Address()] = nil
 			}
 		}
@@ -83,12 +83,18 @@ func appendBalanceChanges(changes map[protocol.Address][]balanceChange, block *p
 				changes[address] = append(list, change)
 			}
 		}
-		switch result {
-		case protocol.ResultSkipped:
-		case protocol.ResultFailed:
-			add(transfer.Sender.Address(), balanceChange{fee: transfer.Fee, isFailed: true})
-		case protocol.ResultExecuted:
-			add(transfer.Sender.Address(), balanceChange{delta: -(transfer.Amount + transfer.Fee)})
+		payer := transfer.Sender
+		if sponsor, isSponsored := transfer.GetSponsor(); isSponsored {
+			payer = sponsor
+		}
+		switch {
+		case result == protocol.ResultFailed && block.PaidFees != nil:
+			add(payer.Address(), balanceChange{delta: -block.PaidFees[index]})
+		case result == protocol.ResultFailed:
+			add(payer.Address(), balanceChange{fee: transfer.Fee, isFailed: true})
+		case result == protocol.ResultExecuted:
+			add(payer.Address(), balanceChange{delta: -transfer.Fee})
+			add(transfer.Sender.Address(), balanceChange{delta: -transfer.Amount})
 			add(transfer.Recipient, balanceChange{delta: transfer.Amount})
 		}
 	}

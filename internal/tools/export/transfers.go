@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,11 +34,19 @@ type verifiedBlock struct {
 	ids []protocol.Hash
 }
 
+var kindNames = [...]string{protocol.KindOrdinary: "ordinary", protocol.KindSponsored: "sponsored", protocol.KindDeposit: "deposit", protocol.KindPayout: "payout"}
+
+// hasKinds reports whether the table reaches version 3, where a transfer has a kind and may have a sponsor.
+func (t *transferTable) hasKinds() bool { return t.Chain.GetEpoch(t.Number).Record != nil }
+
 // WriteTo does not count the bytes.
 func (t *transferTable) WriteTo(output io.Writer) (int64, error) {
 	t.getPaidFees = sync.OnceValues(t.computePaidFees)
-	writer := csv.NewWriter(output)
-	if err := writer.Write(columnNames); err != nil {
+	writer, names := csv.NewWriter(output), columnNames
+	if t.hasKinds() {
+		names = slices.Concat(names, []string{"kind", "sponsor"})
+	}
+	if err := writer.Write(names); err != nil {
 		return 0, err
 	}
 	return 0, visitBlocks(t.ctx, t.FirstNumber, t.Number, t.readRows, func(rows [][]string) error {
@@ -58,12 +67,14 @@ func (t *transferTable) readVerifiedBlock(number uint64) (verifiedBlock, error) 
 	return verifiedBlock{final, ids}, err
 }
 
-// formatPaidFee returns the fee that a transaction burned, or "" if that is unknown.
+// formatPaidFee returns the fee that a transaction paid, or "" if that is unknown.
 func (t *transferTable) formatPaidFee(block *protocol.Block, index int) (string, error) {
 	if result := block.Results[index]; result == protocol.ResultExecuted {
 		return fmt.Sprint(block.Transfers[index].Fee), nil
 	} else if result == protocol.ResultSkipped {
 		return "0", nil
+	} else if block.PaidFees != nil {
+		return fmt.Sprint(block.PaidFees[index]), nil
 	}
 	fees, err := t.getPaidFees()
 	if fee, isKnown := fees[blockstore.Position{Number: block.Header.Number, Index: uint32(index)}]; isKnown {
@@ -92,6 +103,13 @@ func (t *transferTable) readRows(number uint64) ([][]string, error) {
 		rows[index] = []string{
 			fmt.Sprint(number), timestamp, id.String(), final.Block.Results[index].String(), transfer.Sender.Address().String(), transfer.Recipient.String(),
 			fmt.Sprint(transfer.Amount), fmt.Sprint(transfer.Fee), fmt.Sprint(transfer.Nonce), csvtable.EscapeText(memo), referenceText, paidFee,
+		}
+		if t.hasKinds() {
+			sponsorText := ""
+			if sponsor, isSponsored := transfer.GetSponsor(); isSponsored {
+				sponsorText = sponsor.Address().String()
+			}
+			rows[index] = append(rows[index], kindNames[transfer.Kind()], sponsorText)
 		}
 	}
 	return rows, nil

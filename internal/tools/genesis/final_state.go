@@ -47,7 +47,10 @@ func WriteFinalState(directory string, chain *protocol.Chain, snapshot io.Writer
 	if err := durablefile.Create(filepath.Join(directory, stateFileName), durablefile.Public, snapshot); err != nil {
 		return summary, err
 	}
-	err := ScanState(filepath.Join(directory, stateFileName), &certificate.Header, summary.AddAccount)
+	manifest, err := scanState(filepath.Join(directory, stateFileName), &certificate.Header, summary.AddAccount)
+	if epoch := chain.GetEpoch(summary.Number); err == nil && epoch.HasState() {
+		err = manifest.CheckDeposits(epoch)
+	}
 	if err == nil {
 		err = durablefile.Create(filepath.Join(directory, certificateFileName), durablefile.Public, bytes.NewReader(protocol.Encode(certificate)))
 	}
@@ -72,6 +75,31 @@ func ReadFinalState(directory string, chain *protocol.Chain) (leaves []trie.Leaf
 	return leaves, certificate, err
 }
 
+// LoadFinalState is ReadFinalState for a ledger: the state has the certificate's number, and the queued deposits.
+func LoadFinalState(directory string, chain *protocol.Chain) (*state.State, *protocol.Certificate, StateSummary, error) {
+	certificate, statePath, err := OpenFinalState(directory, chain)
+	if err != nil {
+		return nil, nil, StateSummary{}, err
+	}
+	summary := StateSummary{Header: &certificate.Header}
+	if err := ScanState(statePath, summary.Header, summary.AddAccount); err != nil {
+		return nil, nil, summary, err
+	}
+	file, err := os.Open(statePath)
+	if err != nil {
+		return nil, nil, summary, err
+	}
+	defer file.Close()
+	accounts, err := state.ReadSnapshotAs(bufio.NewReader(file), summary.Header)
+	if err == nil {
+		err = accounts.CheckDeposits(chain.GetEpoch(summary.Number))
+	}
+	if err != nil {
+		return nil, nil, summary, fmt.Errorf("%s: %w", statePath, err)
+	}
+	return accounts, certificate, summary, nil
+}
+
 // OpenFinalState returns the verified certificate in directory, and the path for ScanState.
 func OpenFinalState(directory string, chain *protocol.Chain) (_ *protocol.Certificate, statePath string, _ error) {
 	certificatePath := filepath.Join(directory, certificateFileName)
@@ -91,11 +119,16 @@ func OpenFinalState(directory string, chain *protocol.Chain) (_ *protocol.Certif
 
 // ScanState passes each account of the snapshot file at path to visit. They are those of header only if it returns nil.
 func ScanState(path string, header *protocol.Header, visit func(trie.Leaf) error) error {
+	_, err := scanState(path, header, visit)
+	return err
+}
+
+func scanState(path string, header *protocol.Header, visit func(trie.Leaf) error) (*state.Manifest, error) {
 	manifest, err := scanAccountsFile(path, visit)
 	if err == nil && manifest.Root != header.StateRoot {
-		return fmt.Errorf("%s has state root %x, expected %s of the final number %d", path, manifest.Root, header.StateRoot, header.Number)
+		return nil, fmt.Errorf("%s has state root %x, expected %s of the final number %d", path, manifest.Root, header.StateRoot, header.Number)
 	}
-	return err
+	return manifest, err
 }
 
 func scanAccountsFile(path string, visit func(trie.Leaf) error) (*state.Manifest, error) {

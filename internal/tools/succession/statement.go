@@ -44,6 +44,8 @@ type VerifiedStatement struct {
 	// Checkers holds the signers' pool indexes.
 	Checkers  []uint32
 	Signature protocol.Signature
+	// Certificate is that of Final.
+	Certificate *protocol.Certificate
 }
 
 // SignStatement signs with all checkers of host. It and keys have the indexes of the epoch of lastNumber plus 1.
@@ -103,5 +105,5 @@ func loadStatement(path string, chain *protocol.Chain) (*VerifiedStatement, erro
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return &VerifiedStatement{&epoch.Hosts[host], statement.LastNumber, &latest.Header, headers, group.Checkers, statement.Signature}, nil
+	return &VerifiedStatement{&epoch.Hosts[host], statement.LastNumber, &latest.Header, headers, group.Checkers, statement.Signature, &latest}, nil
 }

@@ -1,0 +1,57 @@
+# Running version 3, and migrating to it
+
+Package `protocol` had the rules of [version 3](version-3-specification.md), and no node ran them. This entry has the decisions that nodes needed within one epoch.
+
+## The plan is the genesis file
+
+**Problem.** Epoch 1 must reach every node, and every tool that opens a genesis: the audit, exports, backups, restores, and a node whose disk is empty.
+
+| Option | Why not, or why |
+|---|---|
+| A plan in the data directory | A host that loses its disk starts as version 2 again, without its last number. Each tool needs a new flag |
+| A configuration key that names the plan | The same flags, and an earlier binary with an earlier configuration still starts |
+| **A field of the genesis file** | Chosen. `Genesis.Open` verifies it and adds epoch 1. Earlier releases reject unknown fields, and gateways and leaves already fetch that file |
+
+The statements are aggregated by their content, so a plan costs one pairing for each distinct last number and final header, not one for each host.
+
+## One atomic step, and stores that convert themselves
+
+The first design converted each store in `migrate`, and wrote a marker last. It had a hole: with the marker in the database, a lost database and a repeated command would
+have emptied a write-ahead log that held votes of version 3. A marker file had the opposite hole, for a database that is restored from an earlier copy.
+
+Each store therefore records by itself that it is converted, in the write that converts it. The replacement of the genesis file is the only step that decides anything.
+
+| Store | Conversion | Its mark |
+|---|---|---|
+| Signing record | The height falls to the last block's, and last numbers go | `is_migrated`, with format version 3. An import converts the export first |
+| Records | Votes and void certificates above that height go, and the last certificate is added | The format record, which holds the hash of epoch 1 |
+| Write-ahead log | Records without the mark are ignored. The producer votes at no height up to the last block's | A field of each record |
+| The block store's void certificate | Ignored unless it verifies in version 3 | None needed |
+
+A log that is only emptied would have halted the chain: a producer trusts its log up to a pipeline depth above the last logged height, so all of them would have declined to vote.
+The last block's height now counts as logged.
+
+## Queued deposits prove themselves in snapshots
+
+A download is written to disk before its state is loaded, and it replaces the stored snapshot. A queue that is checked against the loaded state would be checked too late.
+Each chunk of 128 deposits therefore carries a multiproof of its markers, and the chunk that covers the treasury checks the count. The download code needed one more check, of the queue's start against the epoch.
+The manifest keeps version 1 until a deposit has executed, so the snapshots of earlier chains keep their bytes.
+
+The multiproofs are made under the state's lock when a snapshot opens. That takes time in proportion to the queue, and is not measured.
+
+`producer restore` rebuilt the state from its leaves, which would have dropped the queue. It now loads the file.
+
+## The mempool cannot count on a sponsored transfer
+
+A block may hold a transfer whose sender is created by an earlier credit in it. A sponsored transfer or a deposit can fail whatever its sender's balance is, and the dependent transfer is then skipped,
+which makes the block invalid. The leader would have fallen back to an empty block for as long as both were pending. Such transfers now come last and fund nobody.
+Admission still treats the sender as the payer.
+
+## A successor's bonds are outside its spec
+
+The specification put the predecessor's bond table into the `Spec`. At 20,000 bonds that adds 3.9 MB to each phone's light genesis. The `Spec` has its hash, and the genesis file has the table.
+
+## Checks
+
+The auditor, the simulation's observer and `releasecheck` each execute version 3 with their own code. Six wrong money rules in the observer each give a violation within 40 seeds.
+The simulation does not run a migration. Its rules are in the model, and real processes run it on every release's data.
