@@ -20,10 +20,10 @@ The goal was to make both changes local, with one epoch and the same behavior.
 | List | `slot + 1` |
 | Timers, budgets, admission, the clock query | The latest final number plus 1 (`GetCurrentEpoch`) |
 
-A host verifies a seal before it knows the parent, so it uses the header's number, and gives the block no justification if the parent's child is in another epoch.
+A host may verify a seal before it knows the parent. It then uses the header's number, and opens the block again if the parent's child is in another epoch.
 
 `Chain` still embeds `Spec`, because programs read `Name` or `MinFee` from it. So `chain.BucketCount` compiles and means the genesis. Rejected for now:
-a named field, which breaks those programs. A `forbidigo` rule for the product's packages would close the gap.
+a named field, which breaks those programs. A `forbidigo` rule now refuses those reads in the node's packages and the client.
 
 **Handles** stay dense integers, because they index slices on the vote path. A struct would forbid arithmetic at compile time, but not sorting, zero values or
 sending. The simulation instead gives every state machine and router its own shuffle, and `TestOrderOfHandlesChangesNoMessage` requires the same trace with and without it.
@@ -54,17 +54,20 @@ That shows no growth, and is too noisy to show a gain. The other commits add a s
 
 Proof listings carry sequence numbers from an unseeded generator, so their digests differ between two runs of one seed. The handle test omits them.
 
-## What still assumes one epoch
+## What still assumes fixed members
+
+Nodes [switch epochs](epoch-switch.md), but every epoch so far has the pool, the producers and the parameters of the genesis. `epochs.Follower` stops a node at a record that changes any.
+These places must change first.
 
 | Place | Assumption |
 |---|---|
-| `Chain.WithEpoch`, `Directory.Bind` | They return new values, and nothing hands those to a running node. `Environment.Hosts`, `Producers`, the overlay, the transport and slices indexed by handle are sized at the start |
+| `Directory.resolveEpoch` | An epoch that a running node gains has the previous one's handles. `Environment.Hosts`, `Producers`, the overlay, the transport and slices indexed by handle are sized at the start |
 | `Environment.Producers` | It holds all epochs' producers. `liveness` and `chaintime` count quorums over it |
-| `finality.findVoidEpoch` | A void certificate names no number. With an unknown parent it uses the latest epoch, and must instead wait for the parent |
-| `blocks.Table` | A sealed header whose number is in the wrong epoch is never justified, so it is not voided either |
-| Lists | No limit applies at a boundary: `anchor + 4` and the resolving number may be in a later epoch |
+| `epochstore` | An epoch whose state is skipped or pruned has hosts only if its pool equals the previous one. A rebuild of its blocks needs them |
+| `verification.Queue` | A valid seal is remembered without its epoch. `blocks.Table` opens a header again in its parent's child's epoch, and does not verify the seal there |
+| `producer`, `gateway`'s executor, `gossip` | They verify a seal or evidence of an unknown epoch under the latest one, and blame the sender if it fails |
 | `signer`, `node.Member`, the roles' `Index` | Checker keys and the own index are those of the genesis. Stored limits of stop statements name hosts by genesis index (`getLimitEpoch`) |
-| `recovery.Guard` | It queries the pool of its start, and never again at a boundary. Survey messages name no epoch |
+| `survey.Coordinator`, `recovery.Surveyor` | Survey messages name no epoch. `recovery.Guard` itself queries again when the pool changes |
 | `certification.Certifier.epoch`, `participation` | Responsiveness and counters use the host indexes of the start, and would panic on a later member. A vote for an unknown header is checked in the current epoch |
 | `agreement.Log` | Records name no number, so the last one is authenticated in the current epoch |
 | `sealing.Options.HasSentBadShare`, heartbeats' `LateProducers`, `PredictLeader` | Producer indexes carry over between instances |
@@ -72,8 +75,7 @@ Proof listings carry sequence numbers from an unseeded generator, so their diges
 | `router`, `survey.Schedule` | Envelopes and the schedule name nodes by genesis position |
 | `gateway/upstream` | Upstreams take the handles after the genesis members |
 | `health`, `query.AgeGuard`, `blockstore`, `records`, admission's sizes, the voter's budgets | Durations and sizes come from the latest or current epoch, most of them once at the start |
-| `client`, `bench` | The minimum fee and the interval are the latest epoch's, which may not have begun |
-| `httpserver/waiting.go`, `bench/batch.go` | They read the interval from `Spec` |
-| `audit`'s votes and findings, `succession` | Checkers and hosts have their genesis indexes |
+| `client`, `bench`, `httpserver/waiting.go` | The minimum fee and the interval are the latest epoch's, which may not have begun |
+| `audit`'s findings, `succession` | Checkers and hosts have their genesis indexes. An epoch from its proof alone has no hosts once the pool has changed |
 
 These mean the genesis and can stay: the genesis header and its checks, `keys`, `devnet`, `genesis`, and the served genesis file.
