@@ -35,6 +35,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not voting."
           description: "Its /v1/status gives the reason."
+      - alert: BucketchainEpochOverdue
+        expr: bucketchain_producer_epoch_overdue_ratio > 0.5 or bucketchain_checker_epoch_overdue_ratio > 0.5 or bucketchain_gateway_epoch_overdue_ratio > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has seen no next epoch, {{ $value | humanize }} epoch durations after it was due."
+          description: "The chain halts at the closing limit. Over half of the stake must be connected, with clocks within a grace period of a producer's."
       - alert: BucketchainProducersUnreachable
         expr: bucketchain_producer_suspected_producers > 0
         for: 2m

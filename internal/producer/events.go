@@ -138,6 +138,14 @@ func (p *Producer) handleValidBlock(block *proposal.Valid) {
 	p.advancePipeline()
 }
 
+func (p *Producer) handleEpochChange() {
+	p.tracker.RetryHeldCertificates()
+	for _, session := range p.sessions {
+		session.Blocks.HandleEpochChange()
+	}
+	p.advancePipeline()
+}
+
 func (p *Producer) handleList(list *protocol.ListProposal) {
 	p.gossip.ObserveListProposal(list)
 	for _, session := range p.sessions {

@@ -17,7 +17,7 @@ import (
 )
 
 // This file opens and closes instances. The base instance is a child of the latest block that is both final and
-// executed. At pipeline depth 2, the child of the base instance's sealed block is open too.
+// executed. At pipeline depth 2, the child of the base instance's sealed block is open too, unless it starts an epoch.
 
 func (p *Producer) getBase() *agreement.Session { return p.sessions[0] }
 
@@ -83,7 +83,7 @@ func (p *Producer) advancePipeline() {
 		}
 	} else if void != nil && void.Height >= base.Height && void.ParentHash == base.ParentHash {
 		p.skipVoidHeight(void)
-	} else if block := base.Blocks.GetValidatedSealed(); block != nil && uint64(len(p.sessions)) < p.Chain.GetDepth() {
+	} else if block := base.Blocks.GetValidatedSealed(); block != nil && uint64(len(p.sessions)) < p.Chain.GetDepth() && p.epochs.CanOpenChild(&block.Body.Header) {
 		p.admission.HandleOrdered(len(block.Body.Transfers), getBlockTimes(base, block))
 		p.openSession(instance.New(p.node, &block.Body.Header, block.Changes, nil), block.StartTime)
 		p.handleNewSessions()

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
-	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/blocksync"
 	"github.com/sitarapay/bucketchain/internal/ledger/query"
@@ -30,6 +30,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/internal/producer/rejoin"
 	"github.com/sitarapay/bucketchain/internal/producer/sealing"
+	"github.com/sitarapay/bucketchain/internal/producer/updates"
 	"github.com/sitarapay/bucketchain/internal/serving/service"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -55,6 +56,8 @@ type Producer struct {
 	options        Options
 
 	tracker    *finality.Tracker
+	epochs     *epochs.Follower
+	updates    *updates.Proposer
 	gossip     *gossip.Gossip
 	liveness   *liveness.Table
 	clock      *chaintime.Clock
@@ -95,7 +98,7 @@ type Producer struct {
 
 // New loads the producer's blocks, state and log from disk.
 func New(options Options) (*Producer, error) {
-	chain := verification.CacheSeals(options.Chain)
+	chain := options.Records.Epochs.SelectChain(options.Chain)
 	producers := chain.GetGenesisEpoch().Producers
 	if options.Index < 0 || options.Index >= len(producers) || options.NodeKey.PublicKey() != producers[options.Index].NodeKey {
 		return nil, fmt.Errorf("node key is not that of producer %d of %d in the genesis", options.Index, len(producers))
@@ -137,7 +140,7 @@ func New(options Options) (*Producer, error) {
 // OpenLedger loads the blocks and the state on a producer's disk.
 // It uses only the Chain, FileSystem, Database, Records, Logger, LoadGenesisState and Settings of options.
 func OpenLedger(options Options) (*ledger.Ledger, error) {
-	store, err := ledger.OpenStore(options.Chain, options.Database, options.FileSystem, options.Settings.Settings, options.Logger)
+	store, err := ledger.OpenStore(options.Records.Epochs.SelectChain(options.Chain), options.Database, options.FileSystem, options.Settings.Settings, options.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -175,9 +178,13 @@ func (p *Producer) createFollower() (err error) {
 	p.recorder = participation.NewRecorder(node, p.isAbsent)
 	p.observer = participation.NewObserver(node, p.recorder.GetReport)
 	p.CheckCurrent, p.metrics = p.status.checkCurrent, newMetrics(node)
+	p.epochs, err = epochs.NewFollower(epochs.Options{Environment: node, Store: options.Records.Epochs, Sources: node.Producers, OnChange: p.handleEpochChange}, options.Records.GetLatestCertificate())
+	if err != nil {
+		return err
+	}
 	p.tracker, err = finality.Open(finality.Options{
 		Chain: p.Chain, Directory: node.Directory, Loop: options.Loop, Network: node.Network, Queue: node.Verifications, Database: options.Database, Records: options.Records, Logger: node.Logger,
-		OnCertificate: p.handleCertificate, OnVoid: func(*protocol.VoidCertificate) { p.advancePipeline() }, OnAlarm: p.handleAlarm, OnFatal: p.fail,
+		Epochs: p.epochs, OnCertificate: p.handleCertificate, OnVoid: func(*protocol.VoidCertificate) { p.advancePipeline() }, OnAlarm: p.handleAlarm, OnFatal: p.fail,
 	})
 	return err
 }
@@ -198,6 +205,7 @@ func (p *Producer) createProposer() (err error) {
 		DisableBackupPrediction: settings.DisableBackupPrediction, Relay: settings.Relay, GetListSet: p.lists.GetListSet,
 		OnCertificate: p.handleOwnCertificate, OnVoid: p.tracker.AcceptVoid,
 	})
+	p.updates = updates.New(updates.Options{Environment: node, Epochs: p.epochs, Ledger: p.Ledger})
 	p.announcer = newAnnouncer(node, p.certifier)
 	void, err := p.Ledger.Store.GetVoid()
 	if err != nil {
@@ -222,7 +230,7 @@ func (p *Producer) createProposer() (err error) {
 			Ledger: p.Ledger, Pool: p.admission.Pool, Policy: options.Policy, Liveness: p.liveness, Counters: proposal.NewCounters(node),
 			FullBodies: settings.FullProposalBodies, ForwardTransfers: p.admission.ForwardTransfers, AfterQueuedTransfers: p.admission.AfterQueuedTransfers,
 			IsCertificateVerified: func(hash protocol.Hash) bool { return p.tracker.FindCertificate(hash) != nil },
-			PublishFraudProof:     p.gossip.PublishFraudProof, Rebuild: p.syncer.RebuildSealedBlock, Clock: p.clock,
+			PublishFraudProof:     p.gossip.PublishFraudProof, Rebuild: p.syncer.RebuildSealedBlock, Clock: p.clock, Epochs: p.epochs,
 		},
 		OnValid: p.handleValidBlock, OnSeal: p.acceptSeal, OnLead: p.announcer.announce,
 	}
@@ -271,6 +279,8 @@ func (p *Producer) tick() {
 		}
 	}
 	p.clock.Tick()
+	p.epochs.Tick()
+	p.updates.Tick()
 	p.probeHostsIfDue()
 	p.admission.Tick()
 	p.certifier.Tick()

@@ -42,14 +42,10 @@ func New(options Options) *Approver {
 	}
 }
 
-// Tick follows whether the host can hear other hosts. A leaf hears them through any uplink.
+// Tick follows whether the host can hear other hosts. Producers alone might relay no notice.
 func (a *Approver) Tick() {
-	peers := a.Hosts
-	if a.Overlay.IsLeaf(a.Self) {
-		peers = a.Overlay.GetUplinks(a.Self)[:]
-	}
-	isOnlyMeshHost := !slices.ContainsFunc(peers, func(peer wire.Peer) bool { return peer != a.Self && !a.Overlay.IsLeaf(peer) })
-	if !isOnlyMeshHost && !slices.ContainsFunc(peers, a.Network.IsConnected) {
+	isOnlyMeshHost := !slices.ContainsFunc(a.NeighborHosts, func(peer wire.Peer) bool { return peer != a.Self && !a.Overlay.IsLeaf(peer) })
+	if !isOnlyMeshHost && !slices.ContainsFunc(a.NeighborHosts, a.Network.IsConnected) {
 		a.isolatedTime = a.Loop.Elapsed()
 	}
 }

@@ -57,11 +57,18 @@ func (f *fixture) Send(message wire.Message, peers ...wire.Peer) {
 	}
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureWithBoundary(t, 0) }
+
+// newFixtureWithBoundary starts a pool with its own Base at firstNumber, unless that is 0.
+func newFixtureWithBoundary(t *testing.T, firstNumber uint64) *fixture {
 	options := testchain.NewOptions()
 	options.HostCount, options.CheckerCount = 10, 120
 	f := &fixture{number: 5, testChain: testchain.New(options), scheduler: looptest.NewScheduler(1)}
 	chain, fileSystem := f.testChain.Chain, storage.NewMemoryFileSystem()
+	if next := *chain.GetGenesisEpoch(); firstNumber > 0 {
+		next.FirstNumber = firstNumber
+		chain, _ = chain.WithEpoch(next)
+	}
 	e := environment.New(f.scheduler.NewLoop(), environment.Options{
 		Chain: chain, Self: positions.GetHostPeer(chain, 0), Network: f, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
 	})
@@ -93,6 +100,41 @@ func TestRunningChainEndsRecoveryThreeNumbersAfterTheHighestAnsweredHeight(t *te
 	}
 	if f.number != 9 {
 		t.Fatalf("recovery ended at number %d, expected 9", f.number)
+	}
+}
+
+func (f *fixture) advanceToNumber(number uint64) {
+	f.number = number
+	f.guard.SetFinalNumber(number)
+	f.guard.Advance()
+}
+
+func TestAnswersOfAnEarlierPoolEndNoRecovery(t *testing.T) {
+	f := newFixtureWithBoundary(t, 7)
+	f.receiveAnswers(f.hosts[:7])
+	for number := range uint64(20) {
+		f.advanceToNumber(6 + number)
+	}
+	if !f.guard.IsRecovering() {
+		t.Fatal("recovery has ended with the answers of the pool before number 7")
+	}
+	f.receiveAnswers(f.hosts[:7])
+	if f.advanceToNumber(f.number + 2); f.guard.IsRecovering() {
+		t.Fatal("recovery continues after a quorum of the new pool has answered")
+	}
+}
+
+func TestTrustedRecordNeedsAnswersOfTheNextPool(t *testing.T) {
+	f, header := newFixtureWithBoundary(t, 7), &protocol.Header{Height: 9}
+	f.timeSinceHead = time.Minute
+	if f.receiveAnswers(f.hosts[:6]); !f.guard.MaySign(header) {
+		t.Fatal("the record is not trusted")
+	}
+	if f.advanceToNumber(6); f.guard.MaySign(header) {
+		t.Fatal("the host may sign in the next pool, which has not answered")
+	}
+	if f.receiveAnswers(f.hosts[:6]); !f.guard.MaySign(header) {
+		t.Fatal("the host may not sign after a quorum of the new pool has answered")
 	}
 }
 

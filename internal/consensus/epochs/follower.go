@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
@@ -26,6 +27,9 @@ const (
 	requestInterval = 50 * time.Millisecond
 	// proofsRequestInterval is longer, because a page of proofs can be large.
 	proofsRequestInterval = 250 * time.Millisecond
+	// An answer has up to a megabyte. The burst of one peer's requests covers the parts of the largest state.
+	requestsPerSecond = 4
+	requestBurst      = 32
 )
 
 // Options are a Follower's dependencies.
@@ -54,9 +58,10 @@ type Follower struct {
 	// candidates holds what the node has of epochs that may follow the store's latest, in order of arrival.
 	candidates []*candidate
 	// expiredCount counts those that rule 4 has made useless since the latest epoch was added.
-	expiredCount int
-	proposals    map[wire.Peer]*proposal
-	download     *download
+	expiredCount    int
+	proposals       map[wire.Peer]*proposal
+	download        *download
+	requestLimiters map[wire.Peer]*rate.Limiter
 	// timeoutCount counts the downloads of the next state that have timed out.
 	timeoutCount int
 	// nextProofsRequest and nextRecordRequest are values of Loop.Elapsed.
@@ -66,13 +71,13 @@ type Follower struct {
 
 // NewFollower returns the follower of a node whose latest certificate is head.
 func NewFollower(options Options, head *protocol.Certificate) (*Follower, error) {
-	f := &Follower{Options: options, head: &head.Header, proven: options.Store.GetLatest().Chain, proposals: map[wire.Peer]*proposal{}}
+	f := &Follower{Options: options, head: &head.Header, proven: options.Store.GetLatest().Chain, proposals: map[wire.Peer]*proposal{}, requestLimiters: map[wire.Peer]*rate.Limiter{}}
 	f.downloadCount = f.NewCounter("epoch_state_downloads", "Attempts to download a bond table that the node had not computed from an update.")
 	f.AddGauge("epoch", "The index of the epoch of the next block.", func() float64 { return float64(f.GetCurrentEpoch().Index) })
 	f.AddGauge("pool_checkers", "The pool size of that epoch.", func() float64 { return float64(f.GetCurrentEpoch().CheckerCount) })
-	f.AddGauge("epoch_overdue_seconds", "Time since the epoch after the latest announced one has been due, or 0.", func() float64 {
+	f.AddGauge("epoch_overdue_ratio", "Time since the next announcement has been due, in epoch durations. The closing limit is near 6.", func() float64 {
 		if latest := f.Chain.GetLatestEpoch(); latest.Record != nil {
-			return max(f.Loop.Now().Sub(GetDueTime(latest)), 0).Seconds()
+			return float64(max(f.Loop.Now().Sub(GetDueTime(latest)), 0).Milliseconds()) / float64(latest.Configuration.EpochDurationMS)
 		}
 		return 0
 	})
@@ -247,7 +252,7 @@ func (f *Follower) HandleMessage(sender wire.Peer, message wire.Message) bool {
 	}
 	switch typed := message.(type) {
 	case *wire.EpochProofsRequest, *wire.ApprovedEpochRequest, *wire.EpochStateRequest:
-		f.Serve(sender, func() (wire.Message, error) { return f.Store.AnswerRequest(message) })
+		f.serveRequest(sender, message)
 	case *wire.ApprovedEpoch:
 		f.HandleApprovedEpoch(sender, typed)
 	case *wire.EpochProofs:
@@ -258,6 +263,15 @@ func (f *Follower) HandleMessage(sender wire.Peer, message wire.Message) bool {
 		return false
 	}
 	return true
+}
+
+func (f *Follower) serveRequest(sender wire.Peer, request wire.Message) {
+	if f.requestLimiters[sender] == nil {
+		f.requestLimiters[sender] = rate.NewLimiter(requestsPerSecond, requestBurst)
+	}
+	if f.requestLimiters[sender].AllowN(time.Unix(0, 0).Add(f.Loop.Elapsed()), 1) {
+		f.Serve(sender, func() (wire.Message, error) { return f.Store.AnswerRequest(request) })
+	}
 }
 
 // samplePeers returns a random source and a random host.

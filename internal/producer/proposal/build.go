@@ -28,20 +28,26 @@ const (
 
 // pendingProposal is the immutable input of one build.
 type pendingProposal struct {
-	startTime   time.Time
-	timestampMS uint64
-	named       *protocol.Certificate
-	lists       []protocol.ListProposal
-	limit       int
-	isCurrent   func() bool
-	onBuilt     func(protocol.Hash)
+	startTime     time.Time
+	timestampMS   uint64
+	named         *protocol.Certificate
+	lists         []protocol.ListProposal
+	limit         int
+	nextEpochHash protocol.Hash
+	isCurrent     func() bool
+	onBuilt       func(protocol.Hash)
 }
 
 // Build builds a block of at least timestampMS that resolves the lists of named and has up to limit other transfers. While
 // isCurrent holds, it sends the selection, which the other producers execute at the same time, then the body, and calls onBuilt.
 func (s *Candidates) Build(timestampMS uint64, named *protocol.Certificate, lists []protocol.ListProposal, limit int, isCurrent func() bool, onBuilt func(protocol.Hash)) {
+	nextEpochHash, isAllowed := s.Epochs.ChooseAnnouncement(s.Parent)
+	if !isAllowed {
+		s.Logger.Warn("not proposing a block past the epoch's closing limit, until an update is approved", "number", s.GetNumber())
+		return
+	}
 	s.attemptBuild(&pendingProposal{
-		startTime: s.Loop.Now(), timestampMS: max(timestampMS, s.Parent.TimestampMS+1), named: named, lists: lists, limit: limit, isCurrent: isCurrent, onBuilt: onBuilt,
+		startTime: s.Loop.Now(), timestampMS: max(timestampMS, s.Parent.TimestampMS+1), named: named, lists: lists, limit: limit, nextEpochHash: nextEpochHash, isCurrent: isCurrent, onBuilt: onBuilt,
 	}, 0)
 }
 
@@ -122,7 +128,7 @@ func (s *Candidates) buildBlock(pending *pendingProposal, input BlockInput) (*le
 	if err != nil {
 		return nil, err
 	}
-	header := s.Chain.NewHeader(s.Parent, pending.named, s.Height, pending.timestampMS, execution.Descriptors)
+	header := s.newHeader(pending.named, pending.timestampMS, execution.Descriptors, pending.nextEpochHash)
 	body := &blockstore.Body{Header: header, Descriptors: execution.Descriptors, Named: pending.named, Lists: pending.lists, Transfers: input.Transfers}
 	return ledger.NewBlock(body, input.IDs, execution), nil
 }

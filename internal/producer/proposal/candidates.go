@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -254,7 +255,7 @@ func (s *Candidates) Validate(request ordering.Validate) {
 	s.Loop.Post(func() { s.reportValidity(c) })
 }
 
-// reportValidity gives no answer while the hosts' clocks do not confirm an otherwise acceptable timestamp.
+// reportValidity gives no answer while an announced epoch's approval is missing, or the hosts' clocks do not confirm an otherwise acceptable timestamp.
 // The earliest timestamp after the parent's is always acceptable, so that a producer with a slow clock keeps voting after a
 // leader with a fast one.
 func (s *Candidates) reportValidity(c *candidate) {
@@ -262,6 +263,12 @@ func (s *Candidates) reportValidity(c *candidate) {
 		return
 	}
 	isValid := c.phase == phaseValid
+	if isValid {
+		verdict := s.checkAnnouncement(c)
+		if isValid = verdict == epochs.Accepted; verdict == epochs.Undecided {
+			return
+		}
+	}
 	if isValid && !c.hasQuorum && c.header.TimestampMS > s.Parent.TimestampMS+1 {
 		if isValid = s.isTimestampAcceptable(c.header); isValid && !s.Clock.ConfirmTimestamp(c.header.TimestampMS) {
 			return

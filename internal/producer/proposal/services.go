@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/producer/chaintime"
 	"github.com/sitarapay/bucketchain/internal/producer/liveness"
@@ -19,6 +20,7 @@ type Services struct {
 	Liveness *liveness.Table
 	Counters *Counters
 	Clock    *chaintime.Clock
+	Epochs   *epochs.Follower
 	// FullBodies sends whole transfers in proposals, in place of short IDs.
 	FullBodies bool
 	// ForwardTransfers sends the other producers the transfers that were just admitted here.

@@ -184,7 +184,7 @@ func (s *Candidates) executeProposal(v *validation, isNamedVerified bool) (*ledg
 	if err != nil {
 		return nil, err
 	}
-	if s.Chain.NewHeader(s.Parent, body.Named, s.Height, header.TimestampMS, execution.Descriptors) != *header {
+	if s.newHeader(body.Named, header.TimestampMS, execution.Descriptors, header.NextEpochHash) != *header {
 		return nil, ledger.ErrNotReproduced
 	}
 	return ledger.NewBlock(body, v.ids, execution), nil

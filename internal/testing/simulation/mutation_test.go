@@ -29,6 +29,14 @@ type mutator struct {
 	delivered map[delivery]bool
 }
 
+func newMutator() *mutator {
+	m := &mutator{random: rand.New(rand.NewPCG(*firstSeedFlag, 0)), latest: map[reflect.Type]wire.Message{}, delivered: map[delivery]bool{}}
+	for _, messageType := range wire.ListMessageTypes() {
+		m.latest[messageType] = reflect.New(messageType).Interface()
+	}
+	return m
+}
+
 func (m *mutator) deliverMutation(sender, receiver wire.Peer, message wire.Message) {
 	for _, n := range m.nodes {
 		if p := n.process; n.peer == receiver && sender != receiver && p != nil {
@@ -58,10 +66,7 @@ func (m *mutator) attach(s *simulation) {
 
 // Every node sends mutated messages here, which is outside the stake assumption, so only process faults count.
 func TestMutatedMessagesStopNoNode(t *testing.T) {
-	m := &mutator{random: rand.New(rand.NewPCG(*firstSeedFlag, 0)), latest: map[reflect.Type]wire.Message{}, delivered: map[delivery]bool{}}
-	for _, messageType := range wire.ListMessageTypes() {
-		m.latest[messageType] = reflect.New(messageType).Interface()
-	}
+	m := newMutator()
 	for offset := range *mutationSeedCountFlag {
 		seed := *firstSeedFlag + offset
 		if violation := Run(seed, Options{BlockInterval: *blockIntervalFlag, PipelineDepth: uint32(*depthFlag), HasLeaves: *leavesFlag, setUp: m.attach}).Violation; violation != nil && violation.Promise == PromiseNoProcessFault {

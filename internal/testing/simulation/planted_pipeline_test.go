@@ -78,7 +78,7 @@ var scriptedBugs = []scriptedBug{
 }
 
 func TestPlantedBugsAreCaughtByScriptedTests(t *testing.T) {
-	for _, bug := range slices.Concat(scriptedBugs, recoveryBugs) {
+	for _, bug := range slices.Concat(scriptedBugs, recoveryBugs, scriptedEpochBugs) {
 		t.Run(bug.name, func(t *testing.T) {
 			overlay := writeOverlay(t, bug.patches)
 			if !*plantedFlag {

@@ -154,6 +154,9 @@ func (o *observer) followEpochs(b *block) {
 			return l.proposal.Slot+1 < header.Number && l.proposal.Slot+protocol.ListDeadlineOffset >= header.Number
 		}), counterListBeforeBoundary)
 	}
+	if epoch := o.chain.GetEpoch(header.Number); header.IsVersion3 && header.NextEpochHash == (protocol.Hash{}) && header.Number >= epoch.GetClosingLimit() {
+		o.reportViolation(PromiseEpochs, "number %d is final without an announcement, but the closing limit is %d", header.Number, epoch.GetClosingLimit())
+	}
 	if header.NextEpochHash == (protocol.Hash{}) || header.NextEpochHash == o.chain.GetLatestEpoch().RegistryHash {
 		return
 	}

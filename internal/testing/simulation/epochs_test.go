@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+)
+
+const shortEpochDuration = 4 * time.Second
+
+func TestSeedsCrossBoundaries(t *testing.T) {
+	total := runSeeds(t, 0, 24, func(seed uint64) Result {
+		return Run(seed, Options{PipelineDepth: 1 + uint32(seed%2), EpochDuration: shortEpochDuration})
+	})
+	if t.Log(total); !t.Failed() {
+		total.requireCoverage(t, epochCounters)
+	}
+}
+
+// No update reaches a host until the chain has halted just below the closing limit for a while.
+func TestChainHaltsAtTheClosingLimitUntilAnUpdateIsApproved(t *testing.T) {
+	t.Parallel()
+	haltCount := 0
+	for seed := uint64(0); haltCount < 2 && seed < 20; seed++ {
+		var haltTime time.Duration
+		result := Run(seed, Options{PipelineDepth: 1 + uint32(haltCount), EpochDuration: shortEpochDuration, BlockInterval: 250 * time.Millisecond, setUp: func(s *simulation) {
+			if s.hasAdversary() || !s.isProgressRequired() {
+				s.hasTrueAlarm = true // This ends a seed that does not suit the test.
+				return
+			}
+			s.network.Filter = func(sender, receiver wire.Peer, message wire.Message) bool {
+				if haltTime == 0 && s.observer.getFinalNumber()+1 >= s.firstChain.GetLatestEpoch().GetClosingLimit() {
+					haltTime = s.scheduler.Elapsed()
+				}
+				_, isUpdate := message.(*wire.UpdateProposal)
+				return (!isUpdate || haltTime != 0 && s.scheduler.Elapsed() > haltTime+5*time.Second) && s.isDelivered(sender, receiver, message)
+			}
+		}})
+		if result.Violation != nil {
+			t.Fatalf("seed %d: %v", seed, result.Violation)
+		} else if haltTime != 0 {
+			haltCount++
+		}
+	}
+	if haltCount < 2 {
+		t.Errorf("%d seeds reached the closing limit, expected 2", haltCount)
+	}
+}
+
+func TestMutatedMessagesStopNoNodeAtBoundaries(t *testing.T) {
+	t.Parallel()
+	m := newMutator()
+	if violation := Run(*firstSeedFlag, Options{PipelineDepth: 2, EpochDuration: shortEpochDuration, setUp: m.attach}).Violation; violation != nil && violation.Promise == PromiseNoProcessFault {
+		t.Error(violation)
+	}
+}
