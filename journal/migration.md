@@ -1,6 +1,6 @@
 # Running version 3, and migrating to it
 
-Package `protocol` had the rules of [version 3](version-3-specification.md), and no node ran them. This entry has the decisions that nodes needed within one epoch.
+Package `protocol` had the rules of [version 3](../docs/epochs.md), and no node ran them. This entry has the decisions that nodes needed within one epoch.
 
 ## The plan is the genesis file
 

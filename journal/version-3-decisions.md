@@ -1,6 +1,6 @@
 # Decisions for protocol version 3
 
-The [specification](version-3-specification.md) started from a draft with four open points. Its models omitted migration, sponsorship and configurations.
+The [specification](../docs/epochs.md) started from a draft with four open points. Its models omitted migration, sponsorship and configurations.
 This entry has each change to that draft, with its argument. Names in parentheses are mutations in `internal/testing/model`. Nothing here has run on nodes.
 A model wrote the arguments. Another one [reviewed them](version-3-review.md) and changed several rules.
 

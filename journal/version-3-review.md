@@ -1,6 +1,6 @@
 # Review of protocol version 3
 
-A model that had not written them read the [specification](version-3-specification.md), its models and its code in `protocol`, and tried the new encodings on chains of versions 1 and 2.
+A model that had not written them read the [specification](../docs/epochs.md), its models and its code in `protocol`, and tried the new encodings on chains of versions 1 and 2.
 Each test named here failed before its fix. Names in parentheses are mutations in `internal/testing/model`.
 
 ## Dishonest producers could crash every host of a running chain

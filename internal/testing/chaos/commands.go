@@ -33,12 +33,17 @@ func RunCommand(ctx context.Context, arguments ...string) (output []byte, err er
 }
 
 // verifyProofOffline saves proof in the run's directory and checks it with the genesis file alone.
+// After epoch 1, the command also needs endpoints, for the epoch proofs.
 func (r *Run) verifyProofOffline(ctx context.Context, proof *protocol.FraudProof) error {
 	path := filepath.Join(r.Directory, fmt.Sprintf("fraud-proof-%d-%.8s.bin", proof.Header.Height, proof.Header.Hash()))
 	if err := os.WriteFile(path, protocol.Encode(proof), 0o644); err != nil {
 		return err
 	}
-	_, err := RunCommand(ctx, "fraud", "verify", path, "--genesis", r.GenesisPath)
+	arguments := []string{"fraud", "verify", path, "--genesis", r.GenesisPath}
+	if r.Chain.GetLatestEpoch().Index > 1 {
+		arguments = append(arguments, "--endpoints", strings.Join(r.Endpoints, ","))
+	}
+	_, err := RunCommand(ctx, arguments...)
 	return err
 }
 

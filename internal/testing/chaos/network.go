@@ -14,6 +14,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/tools/devnet"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // countCores gives a process the cores of a machine of its role. Without a limit, the idle threads of
@@ -69,7 +70,8 @@ func (r *Run) startNetwork(ctx context.Context) error {
 		return err
 	}
 	manifest := r.Network.GetManifest()
-	r.Chain, r.GenesisPath = r.Network.Chain, manifest.Genesis
+	r.Chain, r.extendChain = protocol.NewLiveChain(r.Network.Chain)
+	r.GenesisPath = manifest.Genesis
 	for _, node := range manifest.Nodes {
 		if r.Endpoints = append(r.Endpoints, node.APIURL); node.Role == api.RoleGateway {
 			r.gatewayURLs = append(r.gatewayURLs, node.APIURL)

@@ -79,7 +79,7 @@ func (o *Observer) followNode(ctx context.Context, peer wire.Peer) {
 	for lastEventID := ""; ctx.Err() == nil; _ = Sleep(ctx, reconnectDelay) {
 		err := o.run.GetEndpoint(peer).StreamEvents(ctx, lastEventID, func(event client.Event) error {
 			lastEventID = event.ID
-			return o.handleEvent(peer, event, time.Now())
+			return o.handleEvent(ctx, peer, event, time.Now())
 		})
 		if client.GetErrorCode(err) != "" {
 			lastEventID = ""
@@ -87,7 +87,7 @@ func (o *Observer) followNode(ctx context.Context, peer wire.Peer) {
 	}
 }
 
-func (o *Observer) handleEvent(peer wire.Peer, event client.Event, arrival time.Time) error {
+func (o *Observer) handleEvent(ctx context.Context, peer wire.Peer, event client.Event, arrival time.Time) error {
 	var body struct {
 		Certificate, Proof, Evidence []byte
 	}
@@ -96,7 +96,7 @@ func (o *Observer) handleEvent(peer wire.Peer, event client.Event, arrival time.
 	}
 	switch event.Name {
 	case api.EventCertificate:
-		return o.addCertificate(body.Certificate, arrival)
+		return o.addCertificate(ctx, peer, body.Certificate, arrival)
 	case api.EventFraudProof:
 		if !positions.IsProducer(o.run.Chain, peer) {
 			return o.addFraudProof(peer, body.Proof, arrival)
@@ -118,10 +118,28 @@ func (o *Observer) verifyOnce(key string, verify func() bool) bool {
 	return getResult()
 }
 
+// fetchEpochs adds the epochs that peer proves to the run's chain, if header names one that the chain lacks.
+func (o *Observer) fetchEpochs(ctx context.Context, peer wire.Peer, header *protocol.Header) error {
+	chain := o.run.Chain
+	if !header.IsVersion3 || o.run.extendChain == nil || chain.GetEpoch(header.Number).RegistryHash == header.RegistryHash {
+		return nil
+	}
+	extended, err := client.FetchEpochs(ctx, chain, o.run.GetEndpoint(peer))
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if extended.GetLatestEpoch().Index > chain.GetLatestEpoch().Index {
+		o.run.extendChain(extended)
+	}
+	return err
+}
+
 // addCertificate also writes each block to the history, where the audit finds two final blocks with one number.
-func (o *Observer) addCertificate(encoded []byte, arrival time.Time) error {
+func (o *Observer) addCertificate(ctx context.Context, peer wire.Peer, encoded []byte, arrival time.Time) error {
 	certificate := new(protocol.Certificate)
 	if err := protocol.Decode(encoded, certificate); err != nil {
+		return err
+	}
+	if err := o.fetchEpochs(ctx, peer, &certificate.Header); err != nil {
 		return err
 	}
 	o.verifyOnce(certificate.Header.Hash().String(), func() bool {

@@ -18,6 +18,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/history"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
@@ -40,6 +41,8 @@ type Run struct {
 	Random *rand.Rand
 
 	deferredChecks []func()
+	// extendChain adds epochs to Chain. It is nil on a remote network.
+	extendChain func(*protocol.Chain)
 	// stopLoad ends the load. It is set from Execute on.
 	stopLoad func()
 	// usesReleasedPhones makes the load's next phones follow the policy of version 0.1.
