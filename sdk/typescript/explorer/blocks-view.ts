@@ -29,27 +29,23 @@ export function createBucketCells({ header, buckets }: BlockView): HTMLElement[]
 
 interface BlockRow extends LiveRow {
   block: BlockView;
+  checkerCount: number;
   verificationMs: number;
   finalityCell: HTMLElement;
   finalityMs?: number;
 }
 
 export class BlocksView {
-  private readonly checkerCount: number;
   private readonly table = new LiveTable<BlockRow>('blocks');
   private bucketsBlock: BlockView | undefined;
   /** The rate of the listed blocks is current only while the chain is live. */
   isLive = false;
 
-  constructor(checkerCount: number) {
-    this.checkerCount = checkerCount;
-  }
-
-  addBlock(block: BlockView, verificationMs: number): void {
+  addBlock(block: BlockView, checkerCount: number, verificationMs: number): void {
     const { header, hash, signerCount } = block;
     const finalityCell = createElement('span', '', '–');
     const element = createRow(createBlockLink(header.number), createElement('span', 'hash', abbreviateHash(hash)), formatInteger(header.transactionCount), formatInteger(signerCount), formatInteger(countBackups(block)), finalityCell);
-    this.table.addRow({ key: hash, rank: header.number, element, block, verificationMs, finalityCell });
+    this.table.addRow({ key: hash, rank: header.number, element, block, checkerCount, verificationMs, finalityCell });
     this.renderBlocks();
   }
 
@@ -73,7 +69,7 @@ export class BlocksView {
 
   private renderSummary(): void {
     const { rows } = this.table;
-    const latest = getElement(rows, 0).block;
+    const { block: latest, checkerCount } = getElement(rows, 0);
     const blocks = rows.map(({ block }) => block).filter(({ header }) => header.number > 0n);
     const oldest = blocks.at(-1)?.header ?? latest.header;
     const meanCount = blocks.reduce((sum, { header }) => sum + header.transactionCount, 0) / blocks.length;
@@ -83,7 +79,7 @@ export class BlocksView {
     setContent('throughput', this.isLive && blocks.length > 1 ? formatInteger(meanCount * blocksPerSecond) : '–');
     setContent('finality', formatDuration(findMedian(rows.flatMap(({ finalityMs }) => finalityMs ?? []))));
     setContent('signers', formatInteger(latest.signerCount));
-    setContent('signers-detail', `of ${formatInteger(this.checkerCount)} checkers, quorum ${formatInteger(computeQuorum(this.checkerCount))}`);
+    setContent('signers-detail', `of ${formatInteger(checkerCount)} checkers, quorum ${formatInteger(computeQuorum(checkerCount))}`);
     setContent('verification', formatDuration(findMedian(rows.map(({ verificationMs }) => verificationMs))));
   }
 }

@@ -1,10 +1,10 @@
 // Polls the node in the worker, and reports only what verifies. An event stream would hold one of the browser's six
 // connections to the node in each tab, and a proxy can silence it.
-import { decodeField, readLatestBlock, verifyCertificateAnswer } from '../src/client/answers.ts';
-import { getArrayField, getField, type Endpoint } from '../src/client/endpoint.ts';
+import { readLatestBlock, verifyCertificateAnswer } from '../src/client/answers.ts';
+import { decodeField, getArrayField, getField, type Endpoint } from '../src/client/endpoint.ts';
 import { sleep } from '../src/client/timers.ts';
 import { describeError, hasErrorCode } from '../src/errors.ts';
-import { Evidence, FraudProof, InclusionList, verifyEvidence, verifyFraudProof, verifyInclusionList, type FinalBlock, type LightClient } from '../src/index.ts';
+import { Evidence, FraudProof, getEpoch, InclusionList, verifyEvidence, verifyFraudProof, type FinalBlock, type LightClient } from '../src/index.ts';
 import { VISIBLE_ROW_COUNT, type RecordField, type Update } from './messages.ts';
 
 const BLOCK_POLL_INTERVAL_MS = 400;
@@ -30,10 +30,10 @@ export class Feed {
 
   /** Runs until the page closes. */
   async run(): Promise<never> {
-    const { chain } = this.client;
-    void this.pollRecords('inclusion_lists', (json) => ({ kind: 'list', list: verifyInclusionList(chain, decodeField(InclusionList, json, 'list')) }));
-    void this.pollRecords('fraud_proofs', (json) => ({ kind: 'fraud', fraud: verifyFraudProof(chain, decodeField(FraudProof, json, 'proof')) }));
-    void this.pollRecords('evidence', (json) => ({ kind: 'evidence', evidence: verifyEvidence(chain, decodeField(Evidence, json, 'evidence')) }));
+    const { client } = this;
+    void this.pollRecords('inclusion_lists', async (json) => ({ kind: 'list', list: await client.verifier.verifyInclusionList(decodeField(InclusionList, json, 'list'), this.node) }));
+    void this.pollRecords('fraud_proofs', (json) => ({ kind: 'fraud', fraud: verifyFraudProof(client.chain, decodeField(FraudProof, json, 'proof')) }));
+    void this.pollRecords('evidence', (json) => ({ kind: 'evidence', evidence: verifyEvidence(client.chain, decodeField(Evidence, json, 'evidence')) }));
     for (;;) {
       const error = await this.reportFailure(() => this.loadNewBlocks());
       this.postUpdate({ kind: 'network', state: !error ? this.getChainState() : hasErrorCode(error, 'wrong_chain') ? 'wrong_chain' : 'unreachable' });
@@ -64,7 +64,7 @@ export class Feed {
 
   private reportBlock({ hash, header, signerCount, buckets }: FinalBlock): void {
     this.numbers.add(header.number);
-    this.postUpdate({ kind: 'block', block: { hash, header, signerCount, buckets }, verificationMs: this.client.verifier.lastVerificationMs });
+    this.postUpdate({ kind: 'block', block: { hash, header, signerCount, buckets }, checkerCount: getEpoch(this.client.chain, header.number).parameters.checkerCount, verificationMs: this.client.verifier.lastVerificationMs });
   }
 
   private async loadTimings(firstNumber: bigint): Promise<void> {
@@ -76,7 +76,7 @@ export class Feed {
   }
 
   /** Reads the newest record of `field`, and a page of them whenever that has changed. */
-  private async pollRecords(field: RecordField, verifyRecord: (json: unknown) => Update): Promise<never> {
+  private async pollRecords(field: RecordField, verifyRecord: (json: unknown) => Update | Promise<Update>): Promise<never> {
     const readNewest = async (limit: number) => {
       const page = await this.node.requestJson(`/v1/${field.replace('_', '-')}?order=newest&limit=${limit}`, { maxSize: MAX_PAGE_SIZE, extraTimeoutMs: 30_000 });
       return getArrayField(page, field, VISIBLE_ROW_COUNT).map((json) => JSON.stringify(json));
@@ -86,7 +86,9 @@ export class Feed {
       const error = await this.reportFailure(async () => {
         if ((await readNewest(1))[0] === seenRecords[0]) return;
         const records = await readNewest(VISIBLE_ROW_COUNT);
-        for (const record of records.filter((other) => !seenRecords.includes(other))) await this.reportFailure(() => sleep(0).then(() => this.postUpdate(verifyRecord(JSON.parse(record)))));
+        // This fetches the epochs of those records.
+        await this.loadNewBlocks();
+        for (const record of records.filter((other) => !seenRecords.includes(other))) await this.reportFailure(() => sleep(0).then(() => verifyRecord(JSON.parse(record))).then(this.postUpdate));
         seenRecords = records;
       });
       this.postUpdate({ kind: 'records', field, error: error ? describeError(error) : undefined });

@@ -1,6 +1,6 @@
 // What the page and its worker send to each other. The worker does all fetching and verification, so the page stays responsive.
-import type { Address, BucketSigners, Header, Hex, HistoryPage, NetworkState, Payment, PaymentRequest, Transfer, VerifiedAccount, VerifiedEvidence, VerifiedFraud, VerifiedInclusionList, VerifiedReceipt } from '../src/index.ts';
-import type { Descriptor, Parameters, Result } from '../src/protocol/structures.ts';
+import type { Address, BucketSigners, Header, Hex, HistoryPage, NetworkState, Payment, PaymentRequest, VerifiedAccount, VerifiedEvidence, VerifiedFraud, VerifiedInclusionList, VerifiedReceipt } from '../src/index.ts';
+import type { Descriptor, Parameters, Result, UnsignedTransfer } from '../src/protocol/structures.ts';
 
 /** The rows of each live table. */
 export const VISIBLE_ROW_COUNT = 12;
@@ -41,8 +41,10 @@ export type RecordField = 'inclusion_lists' | 'fraud_proofs' | 'evidence';
 export interface TransactionView {
   id: Hex;
   sender: Address;
-  transfer: Omit<Transfer, 'signature'>;
+  transfer: UnsignedTransfer;
   result: Result;
+  /** Set for a failed transfer of protocol version 3. */
+  paidFee?: bigint | undefined;
   block: { header: Header };
 }
 
@@ -66,7 +68,7 @@ export interface Calls {
 
 /** What the worker reports by itself. */
 export type Update =
-  | { kind: 'block'; block: BlockView; verificationMs: number }
+  | { kind: 'block'; block: BlockView; checkerCount: number; verificationMs: number }
   | { kind: 'network'; state: NetworkState | 'behind' | undefined }
   | { kind: 'timing'; number: bigint; finalityMs: number }
   | { kind: 'list'; list: VerifiedInclusionList }

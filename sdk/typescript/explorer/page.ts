@@ -43,13 +43,13 @@ function startPinForm(pin: string | null): void {
   });
 }
 
-function startViews(chain: ChainView, role: NodeClaims['role']): void {
-  const blocks = new BlocksView(chain.parameters.checkerCount);
+function startViews(role: NodeClaims['role']): void {
+  const blocks = new BlocksView();
   const records = new RecordsView(role);
   watchUpdates((update) => {
     switch (update.kind) {
       case 'block':
-        blocks.addBlock(update.block, update.verificationMs);
+        blocks.addBlock(update.block, update.checkerCount, update.verificationMs);
         records.setFinalNumber(update.block.header.number);
         break;
       case 'timing':
@@ -113,7 +113,7 @@ async function startPage(): Promise<void> {
   }
   const { checkerCount, bucketCount } = chain.parameters;
   setContent('chain', createUntrustedText(chain.name), ` · ${chain.producerCount} producers · ${formatInteger(checkerCount)} checkers · ${bucketCount} buckets`);
-  startViews(chain, role);
+  startViews(role);
   await startWallet(chain, role !== 'checker');
 }
 

@@ -1,6 +1,7 @@
 // One transfer's fields, and tables of transfers.
 import { bytesToHex } from '../src/bytes.ts';
 import { getElement } from '../src/errors.ts';
+import { deriveAddress, TREASURY_ADDRESS } from '../src/protocol/hashes.ts';
 import { decodeText, splitMemo, type Address, type VerifiedReceipt } from '../src/index.ts';
 import { describeSigners } from './blocks-view.ts';
 import { createAccountLink, createBadge, createBlockLink, createElement, createFields, createHash, createLink, createNote, createRow, createTransferLink, createUntrustedText, formatInteger, formatTime, type Content } from './dom.ts';
@@ -16,8 +17,11 @@ function createMemo({ transfer }: TransactionView): HTMLElement {
 }
 
 /** The supply fits in 64 bits, so no transfer fails by overflowing its recipient's balance. */
-function describeFailure({ result, transfer, block }: TransactionView): string {
+function describeFailure({ result, transfer, paidFee, block }: TransactionView): string {
   if (result === 'executed') return '';
+  if (result === 'failed' && transfer.kind === 'deposit') return 'The deposit was not the bond amount, was not paid to the treasury, or had insufficient funds. The amount did not move.';
+  if (result === 'failed' && paidFee !== undefined && transfer.recipient === TREASURY_ADDRESS) return 'The treasury accepts only deposits. The amount did not move.';
+  if (result === 'failed' && transfer.kind === 'sponsored') return 'Insufficient funds: the sender lacked the amount, or the sponsor the fee. The amount did not move.';
   if (result === 'failed') return `Insufficient funds: the sender had less than ${formatInteger(transfer.amount + transfer.fee)}. The amount did not move.`;
   if (block.header.number > transfer.expiry) return `Expired after block ${formatInteger(transfer.expiry)}. Nothing moved in this block.`;
   return `The sender had no account, or its next nonce was not ${transfer.nonce}. Nothing moved in this block.`;
@@ -31,8 +35,10 @@ function createParties({ sender, transfer: { recipient }, result }: TransactionV
 }
 
 /** Returns the fee that `account` paid. A failed transfer burns the whole balance if that is less. */
-function createFee({ sender, transfer: { fee }, result }: TransactionView, account: Address | undefined): Content {
-  return sender !== account || fee === 0n || result === 'skipped' ? '' : createLine(createLabel(`fee ${result === 'failed' ? 'up to ' : ''}−${formatInteger(fee)}`));
+function createFee({ sender, transfer, result, paidFee }: TransactionView, account: Address | undefined): Content {
+  const payer = transfer.kind === 'sponsored' ? deriveAddress(transfer.sponsorKey) : sender;
+  if (payer !== account || transfer.fee === 0n || result === 'skipped') return '';
+  return createLine(createLabel(`fee ${result === 'failed' && paidFee === undefined ? 'up to ' : ''}−${formatInteger(paidFee ?? transfer.fee)}`));
 }
 
 /** With `account`, each row states its direction. */
@@ -58,6 +64,7 @@ export function createReceiptFields(receipt: VerifiedReceipt): HTMLElement {
     From: createAccountLink(sender, sender),
     To: createAccountLink(transfer.recipient, transfer.recipient),
     Amount: `${formatInteger(transfer.amount)}, fee ${formatInteger(transfer.fee)}, nonce ${transfer.nonce}`,
+    ...(transfer.kind === 'sponsored' && { 'Fee paid by': createAccountLink(deriveAddress(transfer.sponsorKey)) }),
     Memo: createMemo(receipt),
     ...(reference && { Reference: createHash(reference) }),
     'Final in': createLine('block ', createBlockLink(number), ', ', createLink(['bucket', number, bucket], '', `bucket ${bucket}`), ` (${describeSigners(getElement(block.buckets, bucket))})`),

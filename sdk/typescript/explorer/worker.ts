@@ -4,8 +4,9 @@ import { verifyTransactionAnswer } from '../src/client/answers.ts';
 import { Endpoint, EndpointError, getField, isEndpointFault } from '../src/client/endpoint.ts';
 import { FailoverError } from '../src/client/failover.ts';
 import { describeError, getElement, hasErrorCode, requireCondition } from '../src/errors.ts';
-import { Block, createSigner, decode, decodeText, deriveAddress, deriveTestAccountSeed, LightClient, parseAddress, verifyBlockBody, Wallet } from '../src/index.ts';
+import { Block, createSigner, decode, decodeText, deriveAddress, deriveTestAccountSeed, encode, LightClient, parseAddress, verifyBlockBody, Wallet } from '../src/index.ts';
 import { computeTransferId } from '../src/protocol/hashes.ts';
+import { UnsignedTransfer } from '../src/protocol/structures.ts';
 import { Feed } from './feed.ts';
 import { BUCKET_PAGE_LENGTH, type CallMessage, type Calls, type WorkerMessage } from './messages.ts';
 import { WalletStorage } from './wallet-storage.ts';
@@ -77,9 +78,9 @@ const calls: Calls = {
       lastBody = { number, buckets: verifyBlockBody(client.chain, block, body) };
     }
     const { descriptor, transactions } = getElement(lastBody.buckets, bucket);
-    // A memo aliases the whole body, which postMessage would copy.
-    const page = transactions.slice(firstIndex, firstIndex + BUCKET_PAGE_LENGTH).map(({ transfer, result }) => ({ transfer: { ...transfer, memo: transfer.memo.slice(), signature: undefined }, result }));
-    return { descriptor, transactions: page.map(({ transfer, result }) => ({ id: computeTransferId(client.chain.id, transfer), sender: deriveAddress(transfer.senderKey), transfer, result, block })) };
+    // A transfer's bytes alias the whole body, which postMessage would copy.
+    const page = transactions.slice(firstIndex, firstIndex + BUCKET_PAGE_LENGTH).map(({ transfer, ...outcome }) => ({ ...outcome, transfer: decode(UnsignedTransfer, encode(UnsignedTransfer, transfer)) }));
+    return { descriptor, transactions: page.map(({ transfer, result, paidFee }) => ({ id: computeTransferId(client.chain.id, transfer), sender: deriveAddress(transfer.senderKey), transfer, result, paidFee, block })) };
   },
 
   async getTransfer(id) {

@@ -379,6 +379,24 @@ test('a payment whose block is pruned unlocks the wallet, and errors name no fun
   assert.match(await page.innerText('#payment'), /^unresolved May have been paid/);
 });
 
+test('a page that opened in an earlier epoch shows a later list, and a failed transfer with its paid fee', async (context) => {
+  const epochDevnet = new Devnet();
+  context.after(() => epochDevnet.stop());
+  await epochDevnet.start('--epoch-duration=4s', '--block-interval=200ms');
+  const page = await openPage(context, epochDevnet.producerUrl);
+  await waitForText(page, '#network-state', 'Live');
+  const readEpoch = async () => ((await (await fetch(`${epochDevnet.producerUrl}/v1/status`)).json()) as { epoch: number }).epoch;
+  for (const firstEpoch = await readEpoch(); (await readEpoch()) === firstEpoch; ) await page.waitForTimeout(200);
+  const listed = new Wallet(await epochDevnet.openClient({ producerUrls: [] }), getTestSigner(1), { isKeyUnused: true, censorshipTimeoutMs: 0 });
+  const { id = '' } = await listed.send({ idempotencyKey: 'listed', recipient: getTestAddress(2), amount: 7n });
+  await waitForText(page, '#lists tr', id.slice(0, 8));
+  const wallet = new Wallet(await epochDevnet.openClient({ fetch: refuseAccountReads(fetch) }), getTestSigner(3), { isKeyUnused: true });
+  await wallet.send({ idempotencyKey: 'failed', recipient: getTestAddress(2), amount: DEVNET_BALANCE, fee: 5n });
+  await lookUp(page, wallet.address);
+  await waitForText(page, '#lookup-result', /Not sent to.*fee −5failed/);
+  assert.ok(await page.isHidden('#rejection'));
+});
+
 test('new blocks neither move the page nor take the focus', async (context) => {
   const page = await openPage(context, devnet.producerUrl);
   await page.setViewportSize({ width: 390, height: 800 });

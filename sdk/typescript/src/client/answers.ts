@@ -8,8 +8,6 @@ import { AccountProof, Certificate, Receipt, TransactionProof } from '../protoco
 import { decodeField, getArrayField, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
 import type { Verifier } from './verifier.ts';
 
-export { decodeField };
-
 /** Verifies a decoded receipt. */
 export async function verifyReceipt(verifier: Verifier, { certificate, proof }: Receipt, options?: RequestOptions): Promise<VerifiedReceipt> {
   const block = await verifier.verifyCertificate(certificate, options);
