@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/checker/approval"
+	"github.com/sitarapay/bucketchain/internal/checker/attachment"
 	"github.com/sitarapay/bucketchain/internal/checker/blocks"
 	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
 	"github.com/sitarapay/bucketchain/internal/checker/budget"
@@ -50,6 +51,7 @@ type Host struct {
 	health      *health.Monitor
 	signer      *signer.Signer
 	relay       *relay.Receiver
+	attachment  attachment.Role
 	gossip      *gossip.Gossip
 	lists       *inclusion.Manager
 	listBacklog *listBacklog
@@ -129,6 +131,8 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 		IsReachable: h.observer.IsReachable, MaxClockLag: e.GetCurrentEpoch().MaxClockDrift(),
 	}, finalNumber)
 	h.relay = relay.NewReceiver(relay.Options{Chain: e.Chain, Directory: e.Directory, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Random: e.Random})
+	h.attachment = attachment.New(attachment.Options{Environment: e, NodeKey: h.options.NodeKey, Fetch: h.relay.Fetch, IsDecided: h.finality.IsDecided})
+	h.relay.Homes.IsAttached = h.attachment.IsAttached
 	h.gossip = gossip.New(gossip.Options{
 		Chain: e.Chain, Directory: e.Directory, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Records: records, Random: e.Random, Logger: e.Logger, OnFatal: e.Fail,
 		OnFraud: func(proof *protocol.FraudProof) {
@@ -154,7 +158,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 		IsDecided: h.finality.IsDecided, GetHoldDelay: h.lists.GetHoldDelay, PublishFraudProof: h.gossip.PublishFraudProof,
 		MaySign: func(header *protocol.Header) bool { return h.recovery.MaySign(header) }, DescribeAnnouncement: h.epochs.DescribeVerdict,
 		Verification: bucketverification.Options{
-			Loop: e.Loop, Checkers: h.signer.ListCheckers(), WorkerCount: h.options.WorkerCount, Fetch: h.relay.Fetch,
+			Loop: e.Loop, Checkers: h.signer.ListCheckers(), WorkerCount: h.options.WorkerCount, Fetch: h.attachment.FetchBucket,
 			OnValid: func(block *protocol.BlockContext, data *protocol.BucketData, result protocol.BucketResult) {
 				if len(result.IDs) > 0 {
 					store.Add(block, data, result)
@@ -165,7 +169,8 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 		},
 	}, finalNumber)
 	h.blocks = blocks.NewTable(blocks.Options{
-		Environment: e, Finality: h.finality, Gossip: h.gossip, Records: records, Lists: h.lists.Store, Worker: h.voter, GetSignedHeader: h.signer.GetSignedHeader,
+		Environment: e, Finality: h.finality, Gossip: h.gossip, Records: records, Lists: h.lists.Store, Worker: attachment.WrapWorker(h.attachment, h.voter),
+		GetSignedHeader: h.signer.GetSignedHeader,
 	})
 	h.recovery = recovery.NewGuard(recovery.Options{
 		Environment: e, Finality: h.finality, Signer: h.signer, Lists: h.lists.Store, Headers: h.blocks, GetTimeSinceHead: h.health.GetTimeSinceHead,
@@ -220,6 +225,7 @@ func (h *Host) Close() error { return h.signer.Close() }
 func (h *Host) tick() {
 	h.environment.Loop.After(tickInterval, h.tick)
 	h.relay.Homes.Tick()
+	h.attachment.Tick()
 	h.epochs.Tick()
 	h.approver.Tick()
 	h.recovery.Tick()
@@ -259,7 +265,8 @@ func (h *Host) HandleMessage(sender wire.Peer, message wire.Message) {
 }
 
 func (h *Host) routeMessage(sender wire.Peer, message wire.Message) {
-	if h.fatalErr != nil || h.relay.HandleMessage(sender, message) || h.gossip.HandleMessage(sender, message) || h.lists.HandleMessage(sender, message) ||
+	if h.fatalErr != nil || h.attachment.HandleMessage(sender, message) || h.relay.HandleMessage(sender, message) ||
+		h.gossip.HandleMessage(sender, message) || h.lists.HandleMessage(sender, message) ||
 		h.surveyor.HandleMessage(sender, message) || h.epochs.HandleMessage(sender, message) {
 		return
 	}
@@ -311,6 +318,7 @@ func (h *Host) handleRequest(sender wire.Peer, message wire.Message) {
 // HandleConnect implements wire.Handler.
 func (h *Host) HandleConnect(peer wire.Peer) {
 	h.relay.Homes.HandleConnect(peer)
+	h.attachment.HandleConnect(peer)
 	h.gossip.HandleConnect(peer)
 	h.finality.SendEvidence(peer)
 	if h.environment.Directory.IsProducer(peer) {
@@ -321,4 +329,7 @@ func (h *Host) HandleConnect(peer wire.Peer) {
 }
 
 // HandleDisconnect implements wire.Handler.
-func (h *Host) HandleDisconnect(peer wire.Peer) { h.relay.Homes.HandleDisconnect(peer) }
+func (h *Host) HandleDisconnect(peer wire.Peer) {
+	h.relay.Homes.HandleDisconnect(peer)
+	h.attachment.HandleDisconnect(peer)
+}

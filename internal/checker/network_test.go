@@ -156,7 +156,7 @@ func (n *network) startHosts(hosts ...*hostMachine) {
 		chain := n.Chain.WrapSchemes(func(protocol.Scheme) protocol.Scheme { return host.scheme })
 		var err error
 		host.Host, err = checker.New(checker.Options{
-			Chain: chain, Index: index, Keys: n.HostKeys[index], Loop: host.loop, Network: host.network, Overlay: n.overlay, FileSystem: host.fileSystem,
+			Chain: chain, Index: index, NodeKey: n.NodeKeys[host.peer], Keys: n.HostKeys[index], Loop: host.loop, Network: host.network, Overlay: n.overlay, FileSystem: host.fileSystem,
 			Database: host.database, Records: host.records, Logger: logger, Metrics: host.registry, Random: random,
 			OnFatal: func(err error) { host.fatalErr = err }, Settings: n.settings,
 		})

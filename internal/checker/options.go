@@ -29,7 +29,9 @@ type Options struct {
 	// Directory assigns the handles of Network. If it is nil, they are the genesis positions.
 	Directory *membership.Directory
 	// Index is the host's index in the genesis.
-	Index   int
+	Index int
+	// NodeKey is needed only on a leaf, whose attachments it signs.
+	NodeKey protocol.PrivateKey
 	Keys    protocol.CheckerKeys
 	Loop    eventloop.Loop
 	Network wire.Network

@@ -55,7 +55,7 @@ func (a *announcer) announce(certificate *protocol.Certificate) {
 func (a *announcer) sendToHosts(certificate *protocol.Certificate) {
 	if hash, number := certificate.Hash(), certificate.Header.Number; !slices.Contains(a.sentHashes, hash) {
 		a.sentHashes, a.sentNumber = append(a.sentHashes[max(0, len(a.sentHashes)+1-sentHashCount):], hash), max(a.sentNumber, number)
-		a.BroadcastInOrder(&wire.Final{Certificate: *certificate}, a.certifier.ListOwnHosts(number+1, 1))
+		a.certifier.BroadcastCertificate(certificate)
 	}
 }
 

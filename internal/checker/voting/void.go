@@ -25,7 +25,7 @@ func (s *session) signVoidVote() {
 	}
 	err := s.Signer.SignVoid(*s.block.Justification, func(signature protocol.Signature) {
 		s.voidVote = &wire.VoidVote{Height: s.block.GetHeight(), HeaderHash: s.block.Hash, ParentHash: s.block.Sealed.Header.ParentHash, Signature: signature}
-		s.SendAnswer(s.voidVote, s.block.Epoch.ProducerPeers...)
+		s.SubmitAnswer(s.voidVote, s.block.Epoch.ProducerPeers...)
 		s.voidTime = s.Loop.Elapsed()
 		s.voidVotes.Inc()
 	})

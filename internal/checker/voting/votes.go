@@ -236,7 +236,7 @@ func (s *session) signVote(ballot *ballot, batch *voteBatch, committee wire.Comm
 		message := &wire.Vote{Height: s.block.GetHeight(), Bucket: committee.Bucket, Vote: vote, Hint: s.block.Epoch.Scheme.ComputeHint(vote.Signature)}
 		if batch.signed = append(batch.signed, message); len(batch.signed) == batch.startedCount {
 			for _, signed := range batch.signed {
-				s.SendAnswer(signed, s.block.Epoch.ProducerPeers...)
+				s.SubmitAnswer(signed, s.block.Epoch.ProducerPeers...)
 				s.sentVotes.Inc()
 			}
 		}

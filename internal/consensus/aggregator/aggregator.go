@@ -14,7 +14,8 @@ const maxBufferedVotes = 4
 
 type hintedVote struct {
 	*protocol.Vote
-	hint []byte
+	hint        []byte
+	isAggregate bool
 }
 
 // Config describes the block that an Aggregator certifies.
@@ -25,6 +26,8 @@ type Config struct {
 	// Sealed has a verified seal, and Committees are those of its seed.
 	Sealed     *protocol.SealedHeader
 	Committees *protocol.Committees
+	// Assignment names the leaves that each host's aggregates may cover. It may be nil.
+	Assignment *Assignment
 	// OnCertificate runs once, with a valid certificate, and never from within a method of the Aggregator.
 	OnCertificate func(*protocol.Certificate)
 	// RequestBackups runs from a timer, when buckets are still short of a quorum after a pool quorum has voted
@@ -121,18 +124,33 @@ func (a *Aggregator) PredictBackups(listSet protocol.ListSet) []wire.Committee {
 // Keep calling it after the certificate: late votes show which hosts are responsive.
 // hint is the sender's untrusted protocol.Scheme.ComputeHint, or nil.
 func (a *Aggregator) AddVote(host int, signed *protocol.Vote, hint []byte) error {
-	if len(hint) > len(signed.Signature) {
-		return fmt.Errorf("%w: hint has %d bytes, maximum is %d", protocol.ErrInvalid, len(hint), len(signed.Signature))
-	}
-	vote := hintedVote{signed, hint}
 	if err := CheckOwnership(a.epoch, host, signed); err != nil {
 		return err
+	}
+	return a.addHintedVote(host, hintedVote{Vote: signed, hint: hint}, host)
+}
+
+// AddAggregate is AddVote for the sum of the votes of activeHost and its assigned leaves. It replaces an earlier one
+// only if it has all of its checkers.
+func (a *Aggregator) AddAggregate(activeHost int, signed *protocol.Vote, hint []byte) error {
+	signers, err := a.config.Assignment.ListSigners(activeHost, signed)
+	if err != nil {
+		return err
+	}
+	return a.addHintedVote(activeHost, hintedVote{Vote: signed, hint: hint, isAggregate: true}, signers...)
+}
+
+func (a *Aggregator) addHintedVote(host int, vote hintedVote, signers ...int) error {
+	if len(vote.hint) > len(vote.Signature) {
+		return fmt.Errorf("%w: hint has %d bytes, maximum is %d", protocol.ErrInvalid, len(vote.hint), len(vote.Signature))
 	}
 	if vote.HeaderHash != a.headerHash {
 		return fmt.Errorf("%w: vote is for header %s, expected %s", protocol.ErrInvalid, vote.HeaderHash, a.headerHash)
 	}
-	if vote.Draw == 0 && !a.hasVoted[host] {
-		a.observeHost(host)
+	for _, signer := range signers {
+		if vote.Draw == 0 && !a.hasVoted[signer] {
+			a.observeHost(signer)
+		}
 	}
 	if a.isStopped {
 		return nil
@@ -143,7 +161,7 @@ func (a *Aggregator) AddVote(host int, signed *protocol.Vote, hint []byte) error
 	}
 	// A cumulative vote must not push the host's other votes out of the buffer.
 	buffered := slices.DeleteFunc(a.buffered[host], func(old hintedVote) bool {
-		return old.Draw == 0 && vote.Draw == 0 && old.ListSetHash == vote.ListSetHash && len(old.Checkers) <= len(vote.Checkers)
+		return old.isAggregate == vote.isAggregate && old.Draw == 0 && vote.Draw == 0 && old.ListSetHash == vote.ListSetHash && len(old.Checkers) <= len(vote.Checkers)
 	})
 	a.buffered[host] = append(slices.Delete(buffered, 0, max(0, len(buffered)+1-maxBufferedVotes)), vote)
 	return nil
@@ -153,11 +171,7 @@ func (a *Aggregator) AddVote(host int, signed *protocol.Vote, hint []byte) error
 // so that a repeated request can skip it.
 func (a *Aggregator) HasCompleteVote(listSet protocol.ListSet, host int) bool {
 	tally := a.findTally(listSet.Hash())
-	if tally == nil || tally.first.slots[host] == nil {
-		return false
-	}
-	slot := tally.first.slots[host]
-	return max(slot.pending.getSize(), slot.active.getSize()) == int(a.epoch.Hosts[host].CheckerCount)
+	return tally != nil && (tally.first.slots[host].getSize() == int(a.epoch.Hosts[host].CheckerCount) || tally.first.isCovered(host))
 }
 
 // IsOverdue reports whether host has not voted although hosts with a pool quorum have. It tells of a failure

@@ -43,7 +43,7 @@ func (c *Collector) AddHostSignature(host int, signature protocol.Signature) {
 }
 
 // HasSignatureOf reports whether host has sent a signature, so that a repeated request can skip it.
-func (c *Collector) HasSignatureOf(host int) bool { return c.group.slots[host] != nil }
+func (c *Collector) HasSignatureOf(host int) bool { return c.group.hasVote(host) }
 
 // Close abandons the collection. onQuorum does not run afterwards.
 func (c *Collector) Close() {

@@ -30,6 +30,9 @@ type hostSlot struct {
 	isListed, isSuspectQueued bool
 	// isRejected marks a host that sent an invalid signature in this group. Its other votes are ignored.
 	isRejected bool
+	// isAggregate marks the slot of an active host's aggregates. withheld is an own vote that an aggregate covers.
+	isAggregate bool
+	withheld    *hostVote
 }
 
 // group collects the signatures of one message: the first draw, one backup committee, or a Collector.
@@ -40,6 +43,10 @@ type group struct {
 	onChange func()
 	// claimed counts unverified votes too, except those of suspects.
 	claimed, verified signerCounts
+
+	// assignment may be nil. aggregates is keyed by active host (aggregates.go).
+	assignment *Assignment
+	aggregates map[int]*hostSlot
 
 	slots        map[int]*hostSlot
 	pendingSlots []*hostSlot
@@ -54,7 +61,7 @@ type group struct {
 func newGroup(verifier *Verifier, message []byte, draw *protocol.Draw, onChange func()) *group {
 	bucketCount := verifier.epoch.BucketCount
 	return &group{
-		verifier: verifier, message: message, onChange: onChange, slots: map[int]*hostSlot{},
+		verifier: verifier, message: message, onChange: onChange, slots: map[int]*hostSlot{}, aggregates: map[int]*hostSlot{},
 		claimed: newSignerCounts(draw, bucketCount), verified: newSignerCounts(draw, bucketCount),
 	}
 }
@@ -68,17 +75,35 @@ func (g *group) addVote(host int, checkers []uint32, signature protocol.Signatur
 		slot = &hostSlot{group: g, host: host}
 		g.slots[host] = slot
 	}
-	if slot.isRejected || len(checkers) <= max(slot.pending.getSize(), slot.active.getSize()) {
+	if slot.isRejected || len(checkers) <= slot.getSize() {
 		return
 	}
-	g.setPending(slot, &hostVote{slot: slot, checkers: checkers, signature: signature, hint: hint})
-	if slot.claimed == slot.pending && slot.active == nil && len(checkers) == int(g.verifier.epoch.Hosts[host].CheckerCount) {
+	vote := &hostVote{slot: slot, checkers: checkers, signature: signature, hint: hint}
+	if g.isCovered(host) {
+		slot.withheld = vote
+		return
+	}
+	g.setPending(slot, vote)
+	g.batchIfComplete(slot, int(g.verifier.epoch.Hosts[host].CheckerCount))
+	g.verifier.dispatch()
+}
+
+// batchIfComplete lets the slot's pending vote be verified early if it has checkerCount checkers, the most that it can.
+func (g *group) batchIfComplete(slot *hostSlot, checkerCount int) {
+	if slot.claimed == slot.pending && slot.active == nil && slot.pending.getSize() == checkerCount {
 		if g.completeSlots = append(g.completeSlots, slot); len(g.completeSlots) == maxBatchSize {
 			g.submit(g.completeSlots, jobEarly)
 			g.completeSlots = g.completeSlots[:0]
 		}
 	}
-	g.verifier.dispatch()
+}
+
+// getSize returns the count of checkers of the slot's largest vote. The slot may be nil.
+func (s *hostSlot) getSize() int {
+	if s == nil {
+		return 0
+	}
+	return max(s.pending.getSize(), s.active.getSize(), s.withheld.getSize())
 }
 
 func (v *hostVote) getSize() int {
@@ -106,10 +131,13 @@ func (g *group) setClaimed(slot *hostSlot, vote *hostVote) {
 	slot.claimed = vote
 }
 
-// queueSuspect moves the slot's pending vote to the suspects' queue, and stops counting it.
+// queueSuspect moves the slot's pending vote to the suspects' queue, and stops counting it. It drops an aggregate.
 func (g *group) queueSuspect(slot *hostSlot) {
 	g.setClaimed(slot, slot.active)
-	if !slot.isSuspectQueued {
+	if slot.isAggregate {
+		slot.pending = nil
+		g.restoreMembers(slot.host)
+	} else if !slot.isSuspectQueued {
 		slot.isSuspectQueued, g.verifier.suspectQueue = true, append(g.verifier.suspectQueue, slot)
 	}
 }
@@ -117,7 +145,8 @@ func (g *group) queueSuspect(slot *hostSlot) {
 // flush verifies every pending vote, unless an earlier flush is still running. The owner calls it while
 // the claimed counts would complete its result and the verified counts do not.
 func (g *group) flush() {
-	if g.flushJobCount == 0 && len(g.pendingSlots) > 0 {
+	// A pass that drops an aggregate makes other votes pending.
+	for g.flushJobCount == 0 && len(g.pendingSlots) > 0 {
 		// Replacing a verified vote returns the rest of its batch to pendingSlots, to be verified in this flush.
 		for i := 0; i < len(g.pendingSlots); i++ {
 			if slot := g.pendingSlots[i]; slot.pending != nil && !g.verifier.isSuspect[slot.host] {
@@ -202,7 +231,9 @@ func (g *group) finishJob(job *batchJob, result *batchResult) {
 	for _, vote := range result.invalid {
 		slot := vote.slot
 		slot.active, slot.pending, slot.isRejected = nil, nil, true
-		g.setClaimed(slot, nil)
+		if g.setClaimed(slot, nil); slot.isAggregate {
+			g.restoreMembers(slot.host)
+		}
 	}
 	g.batches = append(g.batches, result.batches...)
 	for _, batch := range result.batches {
@@ -215,6 +246,9 @@ func (g *group) finishJob(job *batchJob, result *batchResult) {
 				g.setPending(slot, slot.pending)
 			}
 		}
+	}
+	for _, vote := range job.votes {
+		g.withholdIfCovered(vote.slot)
 	}
 	g.onChange()
 }

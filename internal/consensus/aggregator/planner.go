@@ -114,7 +114,7 @@ func (p *planner) scheduleTick() {
 // planRetries returns backups for the buckets without a quorum for which either no awaited committee has a
 // quorum of hosts that voted in this block, or the timeout has expired.
 func (p *planner) planRetries() []wire.Committee {
-	expected, _ := p.getExpectedCheckers(func(host int) bool { return p.tally.first.slots[host] != nil })
+	expected, _ := p.getExpectedCheckers(p.tally.first.hasVote)
 	var requests []wire.Committee
 	for bucket := range p.aggregator.epoch.BucketCount {
 		plan := &p.plans[bucket]

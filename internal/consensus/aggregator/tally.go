@@ -36,7 +36,7 @@ func newListSetTally(aggregator *Aggregator, listSet protocol.ListSet) *listSetT
 		backups: make([][]backupGroup, aggregator.epoch.BucketCount), unrequestedCounts: map[int]int{},
 	}
 	t.first = newGroup(aggregator.config.Verifier, t.buildMessage(0), aggregator.firstDraw, t.advance)
-	t.planner = newPlanner(t)
+	t.first.assignment, t.planner = aggregator.config.Assignment, newPlanner(t)
 	return t
 }
 
@@ -50,10 +50,15 @@ func (t *listSetTally) addVote(host int, vote hintedVote) {
 	if vote.Draw > 0 {
 		target = t.admitBackupVote(host, vote.Vote)
 	}
-	if target != nil {
-		target.addVote(host, vote.Checkers, vote.Signature, vote.hint)
-		t.advance()
+	if target == nil {
+		return
 	}
+	if vote.isAggregate {
+		target.addAggregate(host, vote.Checkers, vote.Signature, vote.hint)
+	} else {
+		target.addVote(host, vote.Checkers, vote.Signature, vote.hint)
+	}
+	t.advance()
 }
 
 // admitBackupVote returns the group of a backup vote, or nil if it spans buckets or exceeds the limits.
@@ -75,15 +80,15 @@ func (t *listSetTally) admitBackupVote(host int, vote *protocol.Vote) *group {
 			target = backup.group
 		}
 	}
-	if !t.planner.wasRequested(vote.Draw, bucket) && (target == nil || target.slots[host] == nil) {
-		if t.unrequestedCounts[host] >= unrequestedVotesPerBucket*int(min(a.epoch.Hosts[host].CheckerCount, a.epoch.BucketCount)) {
+	if !t.planner.wasRequested(vote.Draw, bucket) && (target == nil || target.slots[host] == nil && target.aggregates[host] == nil) {
+		if t.unrequestedCounts[host] >= unrequestedVotesPerBucket*min(a.config.Assignment.CountCheckers(a.epoch, host), int(a.epoch.BucketCount)) {
 			return nil
 		}
 		t.unrequestedCounts[host]++
 	}
 	if target == nil {
 		target = newGroup(a.config.Verifier, t.buildMessage(vote.Draw), nil, t.advance)
-		target.isBackup = true
+		target.isBackup, target.assignment = true, a.config.Assignment
 		t.backups[bucket] = append(t.backups[bucket], backupGroup{target, vote.Draw})
 	}
 	return target

@@ -67,9 +67,13 @@ func New(loop eventloop.Loop, options Options) *Environment {
 	e := &Environment{Options: options, Loop: eventloop.NewScope(loop), Hosts: options.Directory.ListHosts(), finalNumber: &atomic.Uint64{}}
 	e.Producers = slices.DeleteFunc(slices.Clone(e.Directory.ListProducers()), func(peer wire.Peer) bool { return peer == e.Self })
 	if e.NeighborHosts = e.Hosts; e.Overlay.IsLeaf(e.Self) {
-		e.NeighborHosts = slices.DeleteFunc(slices.Clone(e.Hosts), func(host wire.Peer) bool {
-			return host != e.Self && !slices.Contains(e.Overlay.GetUplinks(e.Self)[:], host)
-		})
+		uplinks := e.Overlay.GetUplinks(e.Self)[:]
+		e.NeighborHosts = nil
+		for _, host := range e.Hosts {
+			if host == e.Self || slices.Contains(uplinks, host) {
+				e.NeighborHosts = append(e.NeighborHosts, host)
+			}
+		}
 	}
 	e.Messenger = pool.NewMessenger(e.Self, e.Network, e.Loop)
 	e.Verifications, e.requests = verification.NewQueue(e.Directory, e.Loop, e.Logger), verification.NewQueue(e.Directory, e.Loop, e.Logger)
@@ -156,7 +160,7 @@ func (e *Environment) ReportInvalidMessage(sender wire.Peer, err error) {
 
 // IsReachable reports whether peer is connected, or has a route through uplinks. A routed peer may not be running.
 func (e *Environment) IsReachable(peer wire.Peer) bool {
-	return e.Network.IsConnected(peer) || peer != e.Self && (e.Overlay.IsLeaf(peer) || e.Overlay.IsLeaf(e.Self))
+	return peer != e.Self && (e.Overlay.IsLeaf(peer) || e.Overlay.IsLeaf(e.Self)) || e.Network.IsConnected(peer)
 }
 
 // SampleHosts returns up to count random connected hosts.

@@ -1,8 +1,8 @@
 // Package pool carries the traffic between one node and the whole checker pool, in two operations: Broadcast sends a
 // message to an epoch's hosts, and CollectQuorum repeats a request until their answers reach a quorum of the stake.
 //
-// Callers name an epoch, host indexes and answers, and never a route. This implementation addresses each host and takes
-// each host's own answer. One in which mesh hosts forward requests and sum their leaves' answers replaces only this package.
+// Callers name an epoch, host indexes and answers, and never a route. A request can be delegated to the leaves' active
+// hosts (attachment.go), which add up the answers (sum.go). Repetitions address each host and take its own answer.
 // Everything runs on the loop.
 package pool
 
@@ -20,6 +20,7 @@ type Messenger struct {
 	network  wire.Network
 	loop     eventloop.Loop
 	handlers []func(wire.Peer, wire.Message) bool
+	route    AnswerRoute
 }
 
 // NewMessenger returns the messenger of self.

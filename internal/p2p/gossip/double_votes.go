@@ -63,13 +63,22 @@ func (g *Gossip) ObserveVote(sealed *protocol.SealedHeader, vote *protocol.Vote)
 	return true
 }
 
-// ObserveVerifiedVote is ObserveVote for a vote with a valid signature, and has no limit.
+// ObserveVerifiedVote is ObserveVote for a vote with a valid signature, and has no limit. It may span hosts.
 func (g *Gossip) ObserveVerifiedVote(sealed *protocol.SealedHeader, vote *protocol.Vote) {
+	epoch, previous := g.options.Chain.GetEpoch(sealed.Header.Number), -1
+	for _, checker := range vote.Checkers {
+		if host := epoch.FindHost(checker); host != previous {
+			previous = host
+			g.observeHostVote(sealed, host, vote)
+		}
+	}
+}
+
+func (g *Gossip) observeHostVote(sealed *protocol.SealedHeader, host int, vote *protocol.Vote) {
 	header, headers := g.observeHeader(sealed)
 	if header == nil {
 		return
 	}
-	host := g.options.Chain.GetEpoch(sealed.Header.Number).FindHost(vote.Checkers[0])
 	votes := header.getVotes(host)
 	if votes.isCovered(vote) {
 		return

@@ -31,6 +31,8 @@ type Options struct {
 	Random    *rand.Rand
 	// IsLeaf disables the measurement of round trips, because a leaf is connected to few producers.
 	IsLeaf bool
+	// IsAttached, if not nil, reports that the host is a leaf whose active host serves it in place of its home.
+	IsAttached func() bool
 }
 
 // Selector maintains a host's ranking of the producers.
@@ -146,7 +148,7 @@ func (s *Selector) HandleHead(certificate *protocol.Certificate) {
 
 // ReportMiss records that home has not served the block of height in time. It does nothing if the home has changed since.
 func (s *Selector) ReportMiss(home wire.Peer, height uint64) {
-	if home != s.GetHome() {
+	if home != s.GetHome() || s.IsAttached != nil && s.IsAttached() {
 		return
 	}
 	producer := s.ranking[0]

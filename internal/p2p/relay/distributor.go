@@ -51,8 +51,11 @@ type pool struct {
 	sourceOrders []homes.Ranking
 }
 
-func newPool(epoch *membership.Epoch, overlay *membership.Overlay) *pool {
-	p := &pool{Epoch: epoch, topology: newTopology(epoch.Epoch)}
+func newPool(epoch *membership.Epoch, options *Options) *pool {
+	p, overlay := &pool{Epoch: epoch, topology: newTopology(epoch.Epoch)}, options.Overlay
+	if overlay != nil && !overlay.IsLeaf(options.Self) {
+		p.topology = newMeshTopology(epoch, overlay)
+	}
 	for index, host := range epoch.Hosts {
 		p.checkerHosts = append(p.checkerHosts, slices.Repeat([]uint32{uint32(index)}, int(host.CheckerCount))...)
 		p.isLeaf, p.allHosts = append(p.isLeaf, overlay.IsLeaf(epoch.HostPeers[index])), append(p.allHosts, index)
@@ -71,6 +74,8 @@ type outgoingBlock struct {
 	preparedBlock
 	// committees is nil until the block is sealed.
 	committees *protocol.Committees
+	// activeHosts is that of AssignLeaves, or nil.
+	activeHosts []int
 	// isFirstProposal is set unless this producer had already prepared a block of the height.
 	isFirstProposal, isFirstDrawSent bool
 	// pushTime is the value of Loop.Elapsed at the start of the first push.
@@ -113,8 +118,15 @@ func NewDistributor(options Options, settings Settings, isResponsive func(wire.P
 	options.Directory = options.Directory.Bind(options.Chain)
 	d := &Distributor{Options: options, homes: homes.NewTable(options.Directory, options.Network), settings: settings, isResponsive: isResponsive}
 	d.earlyNotices, d.lateCounts = make([][]earlyNotice, d.Directory.CountMembers()), make([]int, d.Directory.CountMembers())
-	for range d.Directory.CountMembers() {
-		d.pullBudgets = append(d.pullBudgets, newPullBudget(len(d.Directory.ListHosts())))
+	// A mesh host also pulls for its leaves.
+	hosts := d.Directory.ListHosts()
+	meshHostCount := max(len(slices.DeleteFunc(slices.Clone(hosts), d.Overlay.IsLeaf)), 1)
+	for peer := range wire.Peer(d.Directory.CountMembers()) {
+		if d.Overlay.IsLeaf(peer) {
+			d.pullBudgets = append(d.pullBudgets, newPullBudget(len(hosts)))
+		} else {
+			d.pullBudgets = append(d.pullBudgets, newPullBudget(meshHostCount))
+		}
 	}
 	return d
 }
@@ -132,7 +144,7 @@ func (d *Distributor) Prepare(header, parent *protocol.Header, buckets []protoco
 		d.blocks = slices.Delete(d.blocks, index, index+1)
 	}
 	if epoch := d.Directory.GetEpoch(header.Number); d.pool == nil || d.pool.Epoch != epoch {
-		d.pool = newPool(epoch, d.Overlay)
+		d.pool = newPool(epoch, &d.Options)
 	}
 	block := &outgoingBlock{
 		pool: d.pool, hash: hash, height: header.Height,

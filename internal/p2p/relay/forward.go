@@ -19,7 +19,7 @@ func (b *incomingBlock) listRecipients(shard *wire.Shard) (recipients []wire.Pee
 	}
 	members := b.allHosts
 	if shard.IsPrepositioned {
-		members = b.listHosts(b.committees, wire.Committee{Bucket: shard.Bucket})
+		members = b.listHosts(b.committees, wire.Committee{Bucket: shard.Bucket}, nil)
 	}
 	// A key has the host's index in its low half.
 	var keys []uint64

@@ -32,8 +32,8 @@ const (
 // topology holds the means that follow from an epoch's hosts.
 type topology struct {
 	hostCount int
-	// committeeSize is the mean count of distinct hosts in a committee.
-	committeeSize int
+	// receiverCount is the count of hosts that get buckets from the relay, and committeeSize their mean count in a committee.
+	receiverCount, committeeSize int
 }
 
 func newTopology(epoch *protocol.Epoch) topology {
@@ -41,11 +41,13 @@ func newTopology(epoch *protocol.Epoch) topology {
 	for _, host := range epoch.Hosts {
 		size += 1 - math.Pow(1-1/float64(epoch.BucketCount), float64(host.CheckerCount))
 	}
-	return topology{hostCount: len(epoch.Hosts), committeeSize: max(1, int(math.Round(size)))}
+	return topology{hostCount: len(epoch.Hosts), receiverCount: len(epoch.Hosts), committeeSize: max(1, int(math.Round(size)))}
 }
 
 // getMeanSize returns the bytes that a host receives, on average, of payloads with blockSize bytes in total.
-func (t topology) getMeanSize(blockSize int) int { return blockSize * t.committeeSize / t.hostCount }
+func (t topology) getMeanSize(blockSize int) int {
+	return blockSize * t.committeeSize / t.receiverCount
+}
 
 // getShareSize returns the bytes that one relay of one shard should upload at most.
 func (t topology) getShareSize(blockSize int) int {

@@ -1,10 +1,31 @@
 package relay
 
 import (
+	"math"
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
 )
+
+// newMeshTopology assumes that the mesh hosts share the leaves evenly, unless they lack the capacity for all.
+func newMeshTopology(epoch *membership.Epoch, overlay *membership.Overlay) topology {
+	meshHostCount := len(slices.DeleteFunc(slices.Clone(epoch.HostPeers), overlay.IsLeaf))
+	if len(epoch.Hosts) > meshHostCount*(1+wire.MaxLeafCount) {
+		return newTopology(epoch.Epoch)
+	}
+	share := 1 - math.Pow(1-1/float64(epoch.BucketCount), float64(epoch.CheckerCount)/float64(meshHostCount))
+	return topology{hostCount: len(epoch.Hosts), receiverCount: meshHostCount, committeeSize: max(1, int(math.Round(share*float64(meshHostCount))))}
+}
+
+// AssignLeaves makes the pushes of a prepared block treat each host's checkers as those of its element of activeHosts,
+// which must not change. It must precede Distribute. Leaves may still pull.
+func (d *Distributor) AssignLeaves(headerHash protocol.Hash, activeHosts []int) {
+	if block := d.findBlock(headerHash); block != nil {
+		block.activeHosts = activeHosts
+	}
+}
 
 // manifestGroupSize is the count of leaves that share one copy of the manifest.
 const manifestGroupSize = 32

@@ -24,6 +24,7 @@ type push struct {
 	// committees is nil before the seal. Every host then counts as a member, and the relays select the true ones.
 	committees *protocol.Committees
 	*pool
+	activeHosts []int
 	// self is this producer's index.
 	self int
 	// earlierProducers is empty, or the workingProducers of an earlier push to the same committees, whose recipients are left out.
@@ -55,7 +56,7 @@ type delivery struct {
 
 func (d *Distributor) newPush(block *outgoingBlock, workingProducers, earlierProducers homes.ProducerSet) *push {
 	p := &push{
-		block: block, committees: block.committees, pool: block.pool, self: block.GetProducerIndex(d.Self),
+		block: block, committees: block.committees, pool: block.pool, activeHosts: block.activeHosts, self: block.GetProducerIndex(d.Self),
 		workingProducers: workingProducers, earlierProducers: earlierProducers, subscriptions: block.subscriptions,
 		isWorking: make([]bool, block.hostCount), deliveries: make([]delivery, block.hostCount),
 	}
@@ -70,7 +71,7 @@ func (d *Distributor) newPush(block *outgoingBlock, workingProducers, earlierPro
 func (p *push) findOwnHosts() {
 	var roundTrips []time.Duration
 	for host, subscription := range p.subscriptions {
-		if subscription.Ranking.FindFirst(p.workingProducers) != p.self {
+		if p.activeHosts != nil && p.activeHosts[host] != host || subscription.Ranking.FindFirst(p.workingProducers) != p.self {
 			continue
 		}
 		if p.ownHosts = append(p.ownHosts, host); p.isWorking[host] && !p.isLeaf[host] {
@@ -143,7 +144,7 @@ func (p *push) listRecipients(targets []wire.Committee) (lists []recipientList) 
 		case p.committees == nil:
 			lists = append(lists, recipientList{target.Bucket, p.allHosts})
 		default:
-			lists = append(lists, recipientList{target.Bucket, p.listHosts(p.committees, target)})
+			lists = append(lists, recipientList{target.Bucket, p.listHosts(p.committees, target, p.activeHosts)})
 		}
 	}
 	getUploadSize := func(list recipientList) int { return len(p.block.sources[list.bucket].data.Payload) * len(list.hosts) }

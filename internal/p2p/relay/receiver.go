@@ -108,7 +108,7 @@ func (r *Receiver) openBlock(header *protocol.Header, committees *protocol.Commi
 		r.blocks = slices.Delete(r.blocks, index, index+1)
 	}
 	if epoch := r.Directory.GetEpoch(header.Number); r.pool == nil || r.pool.Epoch != epoch {
-		r.pool = newPool(epoch, r.Overlay)
+		r.pool = newPool(epoch, &r.Options)
 	}
 	block := &incomingBlock{hash: header.Hash(), header: *header, pool: r.pool, committees: committees, cancelTimer: func() {}}
 	block.manifestPulls.startTime, block.progress.size = r.Loop.Elapsed(), block.getMeanSize(int(header.TransactionCount)*assumedTransactionSize)

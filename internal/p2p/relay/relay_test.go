@@ -70,7 +70,7 @@ func TestEveryNetworkSizeAndLayoutDeliversEachByteOnce(t *testing.T) {
 
 func TestLayoutFollowsTheBlockSize(t *testing.T) {
 	const shortBudget, longBudget = 15_000_000, 45_000_000
-	small, full := topology{hostCount: 100, committeeSize: 18}, topology{hostCount: 990, committeeSize: 180}
+	small, full := topology{hostCount: 100, receiverCount: 100, committeeSize: 18}, topology{hostCount: 990, receiverCount: 990, committeeSize: 180}
 	for _, test := range []struct {
 		topology                topology
 		size, blockSize, budget int
@@ -81,7 +81,7 @@ func TestLayoutFollowsTheBlockSize(t *testing.T) {
 		{full, 45_000, 4_500_000, longBudget, layout{10, 2}},
 		{full, 600_000, 60_000_000, longBudget, layout{1, 11}},
 		{full, 4_000_000, 4_000_000, longBudget, layout{2, 90}},
-		{topology{1, 1}, 4_000_000, 4_000_000, longBudget, layout{1, 1}},
+		{topology{1, 1, 1}, 4_000_000, 4_000_000, longBudget, layout{1, 1}},
 		{full, 0, 0, shortBudget, layout{180, 1}},
 	} {
 		if actual := test.topology.chooseLayout(test.size, test.blockSize, test.budget); actual != test.expected {

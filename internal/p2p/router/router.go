@@ -69,6 +69,9 @@ func (r *Router) getPeer(position uint32) wire.Peer { return r.positions.ListPee
 // origin uploads it once.
 func (r *Router) Send(message wire.Message, peers ...wire.Peer) {
 	self, priority := r.options.Self, wire.GetPriority(message)
+	if wire.IsDelegated(message) {
+		peers = r.sendDelegated(message, peers)
+	}
 	var direct, routed []wire.Peer
 	for _, peer := range peers {
 		switch {
@@ -86,6 +89,28 @@ func (r *Router) Send(message wire.Message, peers ...wire.Peer) {
 		envelope := r.signEnvelope(message, routed)
 		r.sendCopies(envelope, priority, r.planFirstHops(envelope, priority, routed))
 	}
+}
+
+// sendDelegated sends one envelope to each mesh host of peers, for it and for the leaves that follow it.
+// It returns the leaves that have no such host.
+func (r *Router) sendDelegated(message wire.Message, peers []wire.Peer) (remaining []wire.Peer) {
+	plan, next := newHopPlan(), hop{r.options.Self, firstHostIndex}
+	var routed []wire.Peer
+	for _, peer := range peers {
+		if !r.isLeaf(peer) {
+			next.peer = peer
+		}
+		if r.IsConnected(next.peer) {
+			plan.addRecipient(next, r.getPosition(peer))
+			routed = append(routed, peer)
+		} else {
+			remaining = append(remaining, peer)
+		}
+	}
+	if len(routed) > 0 {
+		r.sendCopies(r.signEnvelope(message, routed), wire.Urgent, plan)
+	}
+	return remaining
 }
 
 func (r *Router) sendCopies(envelope *wire.Envelope, priority wire.Priority, plan *hopPlan) {

@@ -44,6 +44,8 @@ type SealedBlock struct {
 	Named *protocol.Certificate
 	// Void is the void certificate of the previous height, if that height was voided.
 	Void *protocol.VoidCertificate
+	// IsDelegated is set if leaves get the message through their active host, and answer through it.
+	IsDelegated bool
 }
 
 // SealedBody gives a gateway what it needs to execute a block before its certificate exists.
@@ -70,6 +72,8 @@ type BackupRequest struct {
 	HeaderHash protocol.Hash
 	ListSet    protocol.ListSet
 	Committees []Committee
+	// IsDelegated is that of SealedBlock.
+	IsDelegated bool
 }
 
 // Vote goes from a host to every producer. A draw 0 vote covers every checker of the host that has verified its
@@ -94,6 +98,8 @@ type VoidVote struct {
 // Final announces a certificate.
 type Final struct {
 	Certificate protocol.Certificate
+	// IsDelegated is that of SealedBlock.
+	IsDelegated bool
 }
 
 // FinalRequest asks any node for a Final with the given number, or with its latest number if Number is 0.

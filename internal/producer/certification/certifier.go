@@ -65,8 +65,13 @@ type Certifier struct {
 	requested *sealedBlock
 	early     *instance.EarlyMessages
 	// votingTime is the time from the seal to the last certificate that this producer built.
-	votingTime time.Duration
+	votingTime  time.Duration
+	attachments *attachmentTable
+	// coverageTimes holds, for the latest blocks that got so far, the time until aggregates covered half of the assigned leaves.
+	coverageTimes [2]time.Duration
 
+	fallbackRequests prometheus.Counter
+	assignedLeaves   prometheus.Gauge
 	backupRequests   prometheus.Counter
 	slowestBucket    prometheus.Gauge
 	resentShardCount atomic.Uint64
@@ -84,12 +89,14 @@ type sealedBlock struct {
 	// instance is nil once the block's instance has ended. aggregator is nil if it had when the seal arrived.
 	instance   *instance.Instance
 	aggregator *aggregator.Aggregator
+	verifier   *aggregator.Verifier
 	voidVotes  *pool.Signatures
 	// named is the certificate that the header names, and void that of the previous height. Either may be nil.
 	named *protocol.Certificate
 	void  *protocol.VoidCertificate
 	votes voteRecord
 	voteRequest
+	delegation
 }
 
 // New returns a Certifier without sealed headers.
@@ -98,8 +105,11 @@ func New(options Options) *Certifier {
 	c := &Certifier{
 		Options: options, epoch: epoch, verifier: aggregator.NewVerifier(options.Loop, options.Chain, options.WorkerCount),
 		responsiveness: aggregator.NewResponsiveness(len(epoch.Hosts)), early: instance.NewEarlyMessages(options.Environment),
-		backupRequests: options.NewCounter("backup_requests", "Backup committees that this producer requested."),
-		slowestBucket:  options.NewGauge("slowest_bucket_seconds", "Time from the seal until the last bucket had a verified quorum, in the last own certificate."),
+		attachments:      newAttachmentTable(options.Environment, epoch),
+		fallbackRequests: options.NewCounter("leaf_fallbacks", "Requests to a leaf for a vote that its active host had not delivered in time."),
+		assignedLeaves:   options.NewGauge("assigned_leaves", "Leaves that vote through their active host on the latest block."),
+		backupRequests:   options.NewCounter("backup_requests", "Backup committees that this producer requested."),
+		slowestBucket:    options.NewGauge("slowest_bucket_seconds", "Time from the seal until the last bucket had a verified quorum, in the last own certificate."),
 	}
 	c.distributor = relay.NewDistributor(relay.Options{
 		Chain: c.Chain, Directory: c.Directory, Self: c.Self, Loop: c.Loop, Network: c.Network, Random: c.Random, Overlay: c.Overlay,
@@ -177,14 +187,19 @@ func (c *Certifier) AddSeal(sealed *protocol.SealedHeader, open *instance.Instan
 		c.startAggregation(block)
 	}
 	c.early.Replay(c.handleHostMessage)
+	c.observeAggregates(sealed.Header.Height)
 }
 
 func (c *Certifier) startAggregation(block *sealedBlock) {
 	open, startTime := block.instance, c.Loop.Now()
-	block.void = open.Void
+	block.void, block.verifier = open.Void, c.verifier.ForEpoch(block.epoch.Epoch)
+	first := c.findRequested(open)
+	if first == nil && block.epoch.Base == c.epoch.Base {
+		block.assignment = c.attachments.assignLeaves(func(host int) bool { return c.isUsableActiveHost(block, host) })
+	}
 	block.aggregator = aggregator.New(aggregator.Config{
-		Verifier: c.verifier.ForEpoch(block.epoch.Epoch), Responsiveness: c.responsiveness, Sealed: block.sealed, Committees: block.committees,
-		DisablePrediction: c.DisableBackupPrediction,
+		Verifier: block.verifier, Responsiveness: c.responsiveness, Sealed: block.sealed, Committees: block.committees,
+		Assignment: block.assignment, DisablePrediction: c.DisableBackupPrediction,
 		OnCertificate: func(certificate *protocol.Certificate) {
 			c.votingTime = c.Loop.Now().Sub(startTime)
 			c.slowestBucket.Set(c.votingTime.Seconds())
@@ -193,13 +208,14 @@ func (c *Certifier) startAggregation(block *sealedBlock) {
 		RequestBackups: func(listSet protocol.ListSet, requests []wire.Committee) { c.requestBackups(block, listSet, requests) },
 	})
 	listSet, _ := c.GetListSet(&block.sealed.Header, open.Parent)
-	if first := c.findRequested(open); first != nil {
+	if first != nil {
 		c.Logger.Error("producers sealed two headers at one height", "height", open.Height, "first", first.hash, "second", block.hash)
 		block.aggregator.AddListSet(listSet)
 		return
 	}
 	c.requested = block
 	c.Recorder.RecordSeal(open.Height)
+	c.startDelegation(block)
 	c.requestVotes(block, listSet)
 }
 
@@ -236,6 +252,12 @@ func (c *Certifier) HandleMessage(sender wire.Peer, message wire.Message) bool {
 		if !c.Directory.IsProducer(sender) {
 			c.handleHostMessage(sender, message)
 		}
+	case *wire.AggregateVote:
+		c.handleAggregate(sender, message)
+	case *wire.AggregateVoidVote:
+		c.handleVoidAggregate(sender, message)
+	case *wire.Attachments:
+		c.attachments.handleReport(sender, message.Attachments)
 	case *wire.SealedBlockRequest:
 		// A host takes the answer as a request for votes.
 		if block := c.findSealedBlock(message.HeaderHash); block != nil && block.isRequested() {

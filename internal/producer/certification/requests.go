@@ -57,9 +57,13 @@ func (c *Certifier) requestVotes(block *sealedBlock, listSet protocol.ListSet) {
 	// Hosts send each vote to every producer, so for the usual, empty set one honest producer's request is enough.
 	hosts := block.epoch.HostPeers
 	if len(listSet) == 0 {
-		hosts = c.ListOwnHosts(block.instance.GetNumber(), block.epoch.GetFaultLimit()+1)
+		hosts = c.distributor.ListOwnHosts(block.instance.GetNumber(), block.epoch.GetFaultLimit()+1)
 	}
-	c.BroadcastInOrder(block.newMessage(false), hosts)
+	c.broadcastRequest(block, hosts, nil, func(isDelegated bool) wire.Message {
+		message := block.newMessage(false)
+		message.IsDelegated = isDelegated
+		return message
+	})
 	c.requestBackups(block, listSet, block.aggregator.PredictBackups(listSet))
 }
 
@@ -73,17 +77,14 @@ func (c *Certifier) collectVotes(block *sealedBlock) {
 			return block.newMessage(true)
 		},
 		IsMissing: func(host int) bool {
-			if isFraud {
+			if block.awaitsAggregate(host) {
+				return false
+			} else if isFraud {
 				return block.voidVotes.IsMissing(host)
 			}
 			return !block.aggregator.HasCompleteVote(block.getListSet(), host)
 		},
 	})
-}
-
-// ListOwnHosts returns the hosts of a block number that rank this producer among their first count working ones.
-func (c *Certifier) ListOwnHosts(number uint64, count int) []wire.Peer {
-	return c.distributor.ListOwnHosts(number, count)
 }
 
 // AttachBlock takes an executed block. It relays the buckets if votes on the block were requested.
@@ -98,6 +99,7 @@ func (c *Certifier) AttachBlock(executed *ledger.Block, parent *protocol.Header)
 	c.AttachNamed(block.hash, executed.Body.Named)
 	block.votes.setRoots(executed.Body.Descriptors)
 	block.aggregator.SetDescriptors(executed.Body.Descriptors)
+	c.distributor.AssignLeaves(block.hash, block.assignment.ListActiveHosts())
 	c.distributor.Distribute(block.hash, block.committees, block.backups...)
 }
 
@@ -106,20 +108,23 @@ func (c *Certifier) requestBackups(block *sealedBlock, listSet protocol.ListSet,
 	if len(requests) == 0 || !block.isRequested() || c.Records.FindSealedFraudProof(block.hash) != nil {
 		return
 	}
-	message := &wire.BackupRequest{Height: block.sealed.Header.Height, HeaderHash: block.hash, ListSet: listSet, Committees: requests}
 	isMember := make([]bool, len(block.epoch.Hosts))
 	for _, committee := range requests {
 		if !slices.Contains(block.backups, committee) {
 			block.backups = append(block.backups, committee)
 		}
 		for _, checker := range block.committees.Draw(committee.Draw).Committee(committee.Bucket) {
-			isMember[block.epoch.FindHost(checker)] = true
+			host := block.epoch.FindHost(checker)
+			isMember[host], isMember[block.assignment.GetActiveHost(host)] = true, true
 		}
 	}
 	c.backupRequests.Add(float64(len(requests)))
-	c.Broadcast(block.epoch, message, func(host int) bool { return isMember[host] })
+	members := slices.DeleteFunc(slices.Clone(block.epoch.HostPeers), func(peer wire.Peer) bool { return !isMember[block.epoch.GetHostIndex(peer)] })
+	c.broadcastRequest(block, members, func(leaf int) bool { return isMember[leaf] }, func(isDelegated bool) wire.Message {
+		return &wire.BackupRequest{Height: block.sealed.Header.Height, HeaderHash: block.hash, ListSet: listSet, Committees: requests, IsDelegated: isDelegated}
+	})
 	if block.isExecuted {
-		c.distributor.Distribute(block.hash, block.committees, message.Committees...)
+		c.distributor.Distribute(block.hash, block.committees, requests...)
 	}
 }
 

@@ -42,18 +42,19 @@ func (r *voteRecord) setRoots(descriptors []protocol.Descriptor) {
 	}
 }
 
-// add records vote if it is new and within the limit of host, which runs checkerCount checkers.
-func (r *voteRecord) add(host, checkerCount int, vote *protocol.Vote) {
+// add records vote if it is new and within the limit of host, which runs checkerCount checkers, and reports whether it did.
+func (r *voteRecord) add(host, checkerCount int, vote *protocol.Vote) bool {
 	if r.seen == nil {
 		r.seen, r.checkerCounts = map[recordedVote]struct{}{}, map[int]int{}
 	}
 	key := recordedVote{host, vote.Signature}
 	if _, isSeen := r.seen[key]; isSeen || r.checkerCounts[host] >= recordedCheckerFactor*checkerCount {
-		return
+		return false
 	}
 	// A small vote is charged for its fixed size.
 	r.seen[key], r.checkerCounts[host] = struct{}{}, r.checkerCounts[host]+max(len(vote.Checkers), checkerCount/16)
 	r.pending = append(r.pending, *vote)
+	return true
 }
 
 func (c *Certifier) handleVote(sender wire.Peer, message *wire.Vote) {
@@ -72,7 +73,7 @@ func (c *Certifier) handleVote(sender wire.Peer, message *wire.Vote) {
 		return
 	}
 	block.votes.lastTime = c.Loop.Now()
-	block.votes.add(host, epoch.GetStake(sender), vote)
+	block.votes.add(host, block.assignment.CountCheckers(epoch.Epoch, host), vote)
 	// A vote counts only if it is compared with the host's votes for other headers.
 	if c.Gossip.ObserveVote(block.sealed, vote) {
 		c.countVote(sender, block, message)
@@ -125,15 +126,19 @@ func (c *Certifier) writeVotes(block *sealedBlock) {
 
 func (c *Certifier) handleVoidVote(sender wire.Peer, vote *wire.VoidVote) {
 	block := c.findVotedBlock(sender, vote.Height, vote.HeaderHash, vote)
-	if block == nil || block.instance == nil {
-		return
+	if block != nil && block.instance != nil {
+		c.openVoidVotes(block).AddSignature(sender, vote.Signature)
 	}
+}
+
+func (c *Certifier) openVoidVotes(block *sealedBlock) *pool.Signatures {
 	header := &block.sealed.Header
 	if block.voidVotes == nil {
 		message := c.Chain.BuildVoidMessage(header.Height, block.hash, header.ParentHash)
 		block.voidVotes = pool.NewSignatures(block.epoch, c.verifier, message, func(quorum protocol.QuorumSignature) {
 			c.OnVoid(&protocol.VoidCertificate{Height: header.Height, HeaderHash: block.hash, ParentHash: header.ParentHash, Quorum: quorum})
 		})
+		block.voidVotes.SetAssignment(block.assignment)
 	}
-	block.voidVotes.AddSignature(sender, vote.Signature)
+	return block.voidVotes
 }

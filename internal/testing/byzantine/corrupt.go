@@ -16,6 +16,12 @@ func CorruptMessage(message wire.Message, wrongSignature protocol.Signature, ran
 		return editCopy(original, func(vote *wire.Vote) { vote.Vote.Signature = wrongSignature })
 	case *wire.VoidVote:
 		return editCopy(original, func(vote *wire.VoidVote) { vote.Signature = wrongSignature })
+	case *wire.AggregateVote:
+		return editCopy(original, func(vote *wire.AggregateVote) { vote.Vote.Signature = wrongSignature })
+	case *wire.AggregateVoidVote:
+		return editCopy(original, func(vote *wire.AggregateVoidVote) { vote.Signature = wrongSignature })
+	case *wire.LeafBucket:
+		return editCopy(original, func(bucket *wire.LeafBucket) { bucket.Data.Payload = append(slices.Clone(bucket.Data.Payload), 0) })
 	case *wire.ListSignature:
 		return editCopy(original, func(answer *wire.ListSignature) { answer.Signature = wrongSignature })
 	case *wire.SealShare:

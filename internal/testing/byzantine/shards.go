@@ -24,8 +24,7 @@ func init() {
 }
 
 func isShardsMessage(message wire.Message) bool {
-	_, isShards := message.(*wire.Shards)
-	return isShards
+	return hasType[*wire.Shards](message) || hasType[*wire.LeafBucket](message)
 }
 
 // GetTargetBucket returns the bucket that WithholdData withholds.

@@ -35,7 +35,8 @@ func init() {
 }
 
 func hasCheckerSignature(message wire.Message) bool {
-	return hasType[*wire.Vote](message) || hasType[*wire.VoidVote](message) || hasType[*wire.ListSignature](message)
+	return hasType[*wire.Vote](message) || hasType[*wire.VoidVote](message) || hasType[*wire.ListSignature](message) ||
+		hasType[*wire.AggregateVote](message) || hasType[*wire.AggregateVoidVote](message)
 }
 
 // blindSigner signs in place of the host's state machine, which still relays, sends void votes and serves reads.

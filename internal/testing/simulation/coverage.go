@@ -86,6 +86,12 @@ var (
 
 var (
 	counterLeafToLeaf             = newLeafCounter("message_between_leaves")
+	counterAggregate              = newLeafCounter("aggregate_vote")
+	counterBackupAggregate        = newLeafCounter("aggregate_backup_vote")
+	counterVoidAggregate          = newLeafCounter("aggregate_void_vote")
+	counterFalseAggregate         = newLeafCounter("false_aggregate")
+	counterFalseLeafBucket        = newLeafCounter("false_leaf_bucket")
+	counterLeafFallback           = newLeafCounter("leaf_fallback")
 	counterLeafList               = newLeafCounter("inclusion_list_of_leaf_author")
 	counterLeafVoteAfterRestart   = newLeafCounter("leaf_votes_after_restart")
 	counterLeafVoteAfterEmptyDisk = newLeafCounter("leaf_votes_after_empty_disk")

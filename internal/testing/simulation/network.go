@@ -93,6 +93,9 @@ func (p *port) Send(message wire.Message, peers ...wire.Peer) {
 		digest := sha256.Sum256(wire.Encode(message))
 		s.writeTrace("%s -> %v %s #%x", s.getPeerName(p.self), peers, describeMessage(message), digest[:3])
 	}
+	if message = s.mishandleForLeaves(message); message == nil {
+		return
+	}
 	s.observer.observeMessage(p.node, message)
 	s.observer.recordReceivers(p.self, message, peers)
 	if !s.isHiddenSeal(p.self, message) || s.overlay == nil { // isDelivered does not see a seal in an envelope

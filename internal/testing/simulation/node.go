@@ -179,7 +179,7 @@ func (n *node) newStateMachine(p *process, handles *handleMap, network wire.Netw
 	if !n.isProducer() {
 		host := positions.GetHostIndex(s.chain, n.peer)
 		return checker.New(checker.Options{
-			Chain: s.firstChain, Directory: handles.directory, Index: host, Keys: observedKeys{n}, Loop: p.loop, Network: network, Overlay: handles.overlay, FileSystem: n.disk.files,
+			Chain: s.firstChain, Directory: handles.directory, Index: host, NodeKey: getNodeKeys()[n.peer], Keys: observedKeys{n}, Loop: p.loop, Network: network, Overlay: handles.overlay, FileSystem: n.disk.files,
 			Database: n.disk.database, Records: p.records, Logger: s.newLogger(n.peer), Random: random, OnFatal: onFatal, Settings: checker.NewDefaultSettings(),
 		})
 	}

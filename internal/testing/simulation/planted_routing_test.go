@@ -6,4 +6,10 @@ var routingBugs = []plantedBug{
 		"internal/p2p/router/envelope.go", "!member.Key.Verify(", "false && !member.Key.Verify(",
 	}}},
 	{"recipient_not_signed", []Promise{PromiseRouting}, []patch{{"internal/p2p/router/envelope.go", "if !signed.IsMulticast {", "if false {"}}},
+	{"leaf_trusts_its_bucket", []Promise{PromiseNoProcessFault, PromiseValidBlocks, PromiseFraudProofs}, []patch{{
+		"internal/checker/attachment/leaf.go", "if err != nil {", "if err != nil && false {",
+	}}},
+	{"covered_vote_counts_too", []Promise{PromiseQuorums, PromiseProgress, PromiseNoProcessFault}, []patch{{
+		"internal/consensus/aggregator/group.go", "if g.isCovered(host) {", "if false {",
+	}}},
 }

@@ -1,0 +1,181 @@
+package certification
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/consensus/pool"
+	"github.com/sitarapay/bucketchain/internal/consensus/verification"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// A leaf's first producer asks for its vote after twice the usual time in which aggregates cover half of the assigned
+// leaves, within these bounds, and its second after twice that. The time to a certificate would not do, because each
+// fallback raises it (journal/active-hosts.md).
+const (
+	minFallbackDelay = 300 * time.Millisecond
+	maxFallbackDelay = 5 * time.Second
+)
+
+// delegation is the state of one block's assigned leaves.
+type delegation struct {
+	// assignment is nil if no leaf is assigned.
+	assignment *aggregator.Assignment
+	// isDelegated is set until the last fallback. Requests then take the router's redundant paths to every leaf.
+	isDelegated bool
+	// startTime is a value of Loop.Elapsed.
+	startTime time.Duration
+	// isCovered marks the hosts that an aggregate has claimed.
+	isCovered               []bool
+	leafCount, coveredCount int
+	// unobserved holds the aggregates that have not been compared with the votes for other headers.
+	unobserved []receivedAggregate
+}
+
+type receivedAggregate struct {
+	sender wire.Peer
+	vote   *protocol.Vote
+}
+
+// awaitsAggregate reports whether host is a leaf that only its active host is asked for.
+func (d *delegation) awaitsAggregate(host int) bool {
+	return d.isDelegated && d.assignment.GetActiveHost(host) != host
+}
+
+// isUsableActiveHost reports whether host may be assigned its leaves.
+func (c *Certifier) isUsableActiveHost(block *sealedBlock, host int) bool {
+	return c.Network.IsConnected(c.epoch.HostPeers[host]) && !c.Recorder.IsSilent(host) && !block.verifier.IsSuspect(host)
+}
+
+// startDelegation tells each active host its leaves, and starts the timers of the fallback.
+func (c *Certifier) startDelegation(block *sealedBlock) {
+	if block.assignment == nil {
+		c.assignedLeaves.Set(0)
+		return
+	}
+	block.isDelegated, block.startTime, block.isCovered = true, c.Loop.Elapsed(), make([]bool, len(block.epoch.Hosts))
+	for host, peer := range block.epoch.HostPeers {
+		if leaves := block.assignment.ListLeaves(host); len(leaves) > 0 {
+			block.leafCount += len(leaves)
+			c.Network.Send(&wire.LeafAssignment{HeaderHash: block.hash, Leaves: leaves}, peer)
+		}
+	}
+	c.assignedLeaves.Set(float64(block.leafCount))
+	// One sample may span a halt.
+	delay := min(max(2*slices.Min(c.coverageTimes[:]), minFallbackDelay), maxFallbackDelay)
+	for turn := range membership.ProducerUplinkCount {
+		c.Loop.After(delay<<turn, func() {
+			block.isDelegated = turn < membership.ProducerUplinkCount-1
+			c.requestMissingVotes(block, turn)
+		})
+	}
+}
+
+// requestMissingVotes addresses the uncovered leaves that have this producer as the uplink with index turn. It also
+// runs after the certificate, so that a leaf leaves a faulty host before a block needs its vote.
+func (c *Certifier) requestMissingVotes(block *sealedBlock, turn int) {
+	var requested []wire.Peer
+	for host := range block.epoch.Hosts {
+		var missing []wire.Peer
+		for _, leaf := range block.assignment.ListLeaves(host) {
+			peer := block.epoch.HostPeers[leaf]
+			if (!block.isCovered[leaf] || block.verifier.IsSuspect(host)) && c.Overlay.GetUplinks(peer)[turn] == c.Self && c.Network.IsConnected(peer) {
+				missing = append(missing, peer)
+			}
+		}
+		if len(missing) > 0 {
+			c.Network.Send(&wire.MissingVote{HeaderHash: block.hash, ActiveHost: uint32(host)}, missing...)
+			requested = append(requested, missing...)
+		}
+	}
+	if c.fallbackRequests.Add(float64(len(requested))); block.instance != nil && len(requested) > 0 {
+		c.Network.Send(block.newMessage(true), requested...)
+	}
+}
+
+// broadcastRequest sends a request about block to hosts and, while the block is delegated, through them to their leaves.
+func (c *Certifier) broadcastRequest(block *sealedBlock, hosts []wire.Peer, isLeafIncluded func(leaf int) bool, buildMessage func(isDelegated bool) wire.Message) {
+	request := pool.Delegation{Epoch: block.epoch, BuildMessage: buildMessage, IsLeafIncluded: isLeafIncluded}
+	if block.isDelegated {
+		request.Assignment = block.assignment
+	}
+	c.BroadcastDelegated(request, hosts)
+}
+
+// BroadcastCertificate sends certificate to the hosts whose home is this producer, and to their leaves.
+func (c *Certifier) BroadcastCertificate(certificate *protocol.Certificate) {
+	c.BroadcastDelegated(pool.Delegation{
+		Epoch: c.epoch, Assignment: c.attachments.assignment,
+		BuildMessage: func(isDelegated bool) wire.Message {
+			return &wire.Final{Certificate: *certificate, IsDelegated: isDelegated}
+		},
+	}, c.distributor.ListOwnHosts(certificate.Header.Number+1, 1))
+}
+
+// handleAggregate ignores an aggregate that does not fit the assignment, which may date from before this producer's start.
+func (c *Certifier) handleAggregate(sender wire.Peer, message *wire.AggregateVote) {
+	activeHost, vote, block, assignment := c.epoch.GetHostIndex(sender), &message.Vote, c.findSealedBlock(message.Vote.HeaderHash), c.attachments.assignment
+	if block != nil {
+		assignment = block.assignment
+	}
+	hosts, err := assignment.ListSigners(activeHost, vote)
+	if err != nil {
+		return
+	}
+	for _, host := range hosts {
+		c.Recorder.RecordVote(host, message.Height)
+	}
+	if block == nil {
+		return
+	}
+	block.votes.lastTime = c.Loop.Now()
+	// A vote counts only if it is kept for the comparison with the votes for other headers.
+	if !block.votes.add(activeHost, assignment.CountCheckers(block.epoch.Epoch, activeHost), vote) {
+		return
+	}
+	block.unobserved = append(block.unobserved, receivedAggregate{sender, vote})
+	c.observeAggregates(block.sealed.Header.Height)
+	if vote.Draw == 0 {
+		c.recordCoverage(block, hosts)
+	}
+	if err := block.aggregator.AddAggregate(activeHost, vote, message.Hint); err != nil {
+		c.ReportInvalidMessage(sender, err)
+	}
+}
+
+func (c *Certifier) handleVoidAggregate(sender wire.Peer, message *wire.AggregateVoidVote) {
+	if block := c.findSealedBlock(message.HeaderHash); block != nil && block.instance != nil {
+		c.recordCoverage(block, c.openVoidVotes(block).AddAggregate(sender, message.Checkers, message.Signature))
+	}
+}
+
+func (c *Certifier) recordCoverage(block *sealedBlock, hosts []int) {
+	for _, host := range hosts {
+		if block.isCovered[host] || block.assignment.GetActiveHost(host) == host {
+			continue
+		}
+		block.isCovered[host] = true
+		if block.coveredCount++; block.coveredCount == (block.leafCount+1)/2 {
+			c.coverageTimes = [2]time.Duration{c.coverageTimes[1], c.Loop.Elapsed() - block.startTime}
+		}
+	}
+}
+
+// observeAggregates passes the aggregates at height to the detection of double votes, if it has several sealed headers.
+func (c *Certifier) observeAggregates(height uint64) {
+	blocks := slices.DeleteFunc(slices.Clone(c.sealedBlocks), func(block *sealedBlock) bool { return block.sealed.Header.Height != height })
+	if len(blocks) < 2 {
+		return
+	}
+	for _, block := range blocks {
+		for _, received := range block.unobserved {
+			c.Verify(received.sender, verification.ComputeKey(received.vote), func() error { return block.epoch.VerifyVote(block.sealed, received.vote) }, func() {
+				c.Gossip.ObserveVerifiedVote(block.sealed, received.vote)
+			})
+		}
+		block.unobserved = nil
+	}
+}

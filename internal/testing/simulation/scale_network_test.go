@@ -1,0 +1,242 @@
+package simulation
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/p2p/router"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/producer"
+	"github.com/sitarapay/bucketchain/internal/producer/agreement"
+	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
+
+const scaleProducerCount, scaleAccountCount, checkersPerMeshHost = 8, 1000, 20
+
+// scaleNetwork has production producers and scaleHosts. wiretest.Network would need memory for each pair of nodes.
+type scaleNetwork struct {
+	scheduler  *looptest.Scheduler
+	chain      *protocol.Chain
+	scheme     *linearScheme
+	directory  *membership.Directory
+	overlay    *membership.Overlay
+	nodeKeys   []protocol.PrivateKey
+	handlers   []wire.Handler
+	loops      []eventloop.Loop
+	producers  []*producer.Producer
+	committees map[protocol.Hash]*protocol.Committees
+	// isFaulty is indexed by peer.
+	isFaulty []bool
+	// cost holds the producers' totals, and finalityTimes the time from each header's timestamp to its first announced certificate.
+	cost          producerCost
+	finalityTimes []time.Duration
+}
+
+// producerCost omits the messages between producers. cpuTime omits sockets, TLS and BLS, whose operations are counted.
+type producerCost struct {
+	messageCount, byteCount, decodingCount, pairingCount int
+	cpuTime                                              time.Duration
+}
+
+// newScaleNetwork returns a started network with one mesh host for every checkersPerMeshHost checkers. With leaves, each host has one checker.
+func newScaleNetwork(checkerCount int, hasLeaves bool) *scaleNetwork {
+	n := &scaleNetwork{scheduler: looptest.NewScheduler(1), committees: map[protocol.Hash]*protocol.Committees{}}
+	meshHostCount := checkerCount / checkersPerMeshHost
+	hosts := make([]protocol.Host, meshHostCount)
+	if hasLeaves {
+		hosts = make([]protocol.Host, checkerCount)
+	}
+	accounts := testchain.Accounts{}
+	for index := range uint64(scaleAccountCount) {
+		accounts[testchain.GetAddress(index).TrieKey()] = trie.Account{Balance: genesisBalance}
+	}
+	spec := protocol.Spec{
+		Name: "scale", IsTestNetwork: true, Parameters: protocol.NewDefaultParameters(), TimestampMS: uint64(looptest.Epoch.UnixMilli()),
+		StateRoot: accounts.ComputeRoot(), AccountCount: scaleAccountCount, TotalSupply: scaleAccountCount * genesisBalance,
+	}
+	spec.CheckerCount, spec.BucketCount, spec.PipelineDepth = uint32(checkerCount), uint32(max(checkerCount/200, 2)), 2
+	for index := range scaleProducerCount + len(hosts) {
+		n.nodeKeys = append(n.nodeKeys, protocol.DeriveTestAccountKey(uint64(scaleAccountCount+index)))
+		if name, key := fmt.Sprint("node-", index), n.nodeKeys[index].PublicKey(); index < scaleProducerCount {
+			spec.Producers = append(spec.Producers, protocol.Producer{Name: name, NodeKey: key})
+		} else {
+			hosts[index-scaleProducerCount] = protocol.Host{Name: name, NodeKey: key, CheckerCount: uint32(checkerCount / len(hosts))}
+		}
+	}
+	spec.HostsHash, n.scheme = protocol.HashHosts(hosts), newLinearScheme(n.scheduler.Random(), checkerCount, scaleProducerCount)
+	n.chain = protocol.NewChain(spec, hosts, n.scheme)
+	n.directory, n.isFaulty = membership.NewChainDirectory(n.chain), make([]bool, len(n.nodeKeys))
+	meshSize := wire.Peer(scaleProducerCount + meshHostCount)
+	n.overlay = n.directory.NewOverlay(func(peer wire.Peer) bool { return peer < meshSize }, nil)
+	for peer := range wire.Peer(len(n.nodeKeys)) {
+		n.startNode(peer, accounts)
+	}
+	for peer, handler := range n.handlers[meshSize:] {
+		for _, uplink := range n.overlay.GetUplinks(meshSize + wire.Peer(peer)) {
+			handler.HandleConnect(uplink)
+		}
+	}
+	return n
+}
+
+func (n *scaleNetwork) startNode(peer wire.Peer, accounts testchain.Accounts) {
+	var loop eventloop.Loop = n.scheduler.NewLoop()
+	if peer < scaleProducerCount {
+		loop = timedLoop{loop, &n.cost.cpuTime}
+	}
+	var network wire.Network = scaleLinks{n, peer}
+	wrapHandler := func(handler wire.Handler) wire.Handler { return handler }
+	if n.overlay != nil {
+		started := router.New(router.Options{Chain: n.chain, Directory: n.directory, Self: peer, Key: n.nodeKeys[peer], Overlay: n.overlay, Loop: loop, Links: network, Seed: uint64(peer)})
+		network, wrapHandler = started, started.WrapHandler
+	}
+	if n.loops = append(n.loops, loop); peer >= scaleProducerCount {
+		n.handlers = append(n.handlers, wrapHandler(newScaleHost(n, peer, loop, network)))
+		return
+	}
+	chain, disk := n.chain.WrapSchemes(func(scheme protocol.Scheme) protocol.Scheme { return meteredScheme{scheme, &n.cost} }), newEmptyDisk()
+	assertSuccess(agreement.CreateLog(disk.files))
+	store, err := records.Open(disk.database, chain, records.NewDefaultRetention())
+	assertSuccess(err)
+	node, err := producer.New(producer.Options{
+		Chain: chain, Directory: n.directory, Index: int(peer), NodeKey: n.nodeKeys[peer], SealKey: linearSealKey{n.scheme, int(peer)}, Loop: loop, Network: network, Overlay: n.overlay,
+		FileSystem: disk.files, Database: disk.database, Records: store, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(uint64(peer), 0)),
+		OnFatal: assertSuccess, Settings: producer.NewDefaultSettings(), LoadGenesisState: func() (*state.State, error) { return state.Build(0, accounts.ListLeaves()) },
+	})
+	assertSuccess(err)
+	n.producers, n.handlers = append(n.producers, node), append(n.handlers, wrapHandler(node))
+	loop.Post(node.Start)
+}
+
+// getCommittees shares one shuffle of the pool among all hosts.
+func (n *scaleNetwork) getCommittees(sealed *protocol.SealedHeader) *protocol.Committees {
+	hash := sealed.Header.Hash()
+	if n.committees[hash] == nil {
+		n.committees[hash] = n.chain.GetGenesisEpoch().NewCommittees(sealed.Seed())
+	}
+	return n.committees[hash]
+}
+
+// scaleLinks has a constant one-way delay of 2 to 20 ms on each link, and no limit on bandwidth.
+type scaleLinks struct {
+	*scaleNetwork
+	self wire.Peer
+}
+
+func (l scaleLinks) IsConnected(peer wire.Peer) bool {
+	last := max(l.self, peer)
+	return peer != l.self && (!l.overlay.IsLeaf(last) || slices.Contains(l.overlay.GetUplinks(last)[:], min(l.self, peer)))
+}
+
+func (l scaleLinks) Send(message wire.Message, peers ...wire.Peer) {
+	if l.isFaulty[l.self] {
+		if message = l.mishandleMessage(message); message == nil {
+			return
+		}
+	}
+	if announced, isAnnouncement := message.(*wire.Announcement); isAnnouncement && announced.Certificate.Header.Number > uint64(len(l.finalityTimes)) {
+		l.finalityTimes = append(l.finalityTimes, l.scheduler.Now().Sub(time.UnixMilli(int64(announced.Certificate.Header.TimestampMS))))
+	}
+	size := 0
+	for _, peer := range peers {
+		if !l.IsConnected(peer) {
+			continue
+		}
+		if l.self < scaleProducerCount != (peer < scaleProducerCount) {
+			if size == 0 {
+				size = len(wire.Encode(message))
+			}
+			l.cost.messageCount, l.cost.byteCount = l.cost.messageCount+1, l.cost.byteCount+size
+		}
+		delay := 2*time.Millisecond + time.Duration(rand.NewPCG(uint64(min(l.self, peer)), uint64(max(l.self, peer))).Uint64()%uint64(18*time.Millisecond))
+		l.loops[peer].After(delay, func() { l.handlers[peer].HandleMessage(l.self, message) })
+	}
+}
+
+// mishandleMessage makes a third of the faulty hosts drop all that they forward, a third corrupt the aggregates, and a third the buckets.
+func (l scaleLinks) mishandleMessage(message wire.Message) wire.Message {
+	_, isAggregate := message.(*wire.AggregateVote)
+	_, isBucket := message.(*wire.LeafBucket)
+	switch kind := l.self % 3; {
+	case kind == 0 && (isAggregate || isBucket || byzantine.DecodePayload(message) != message):
+		return nil
+	case kind == 1 && isAggregate, kind == 2 && isBucket:
+		return byzantine.CorruptMessage(message, encodeScalar(1), l.scheduler.Random())
+	}
+	return message
+}
+
+type linearSealKey struct {
+	scheme   *linearScheme
+	producer int
+}
+
+func (k linearSealKey) Sign(message []byte) [len(protocol.Signature{})]byte {
+	return k.scheme.signShare(k.producer, message)
+}
+
+type meteredScheme struct {
+	protocol.Scheme
+	cost *producerCost
+}
+
+func (s meteredScheme) DecodeHinted(signature protocol.Signature, hint []byte) (protocol.Point, error) {
+	s.cost.decodingCount++
+	return s.Scheme.DecodeHinted(signature, hint)
+}
+
+func (s meteredScheme) VerifyCheckers(point protocol.Point, groups ...protocol.SignerGroup) bool {
+	s.cost.pairingCount++
+	return s.Scheme.VerifyCheckers(point, groups...)
+}
+
+func (s meteredScheme) ComputeResidual(point protocol.Point, group protocol.SignerGroup) protocol.Residual {
+	s.cost.pairingCount++
+	return s.Scheme.ComputeResidual(point, group)
+}
+
+// timedLoop adds the process's CPU time during its callbacks to total.
+type timedLoop struct {
+	eventloop.Loop
+	total *time.Duration
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	assertSuccess(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func (l timedLoop) wrapCallback(callback func()) func() {
+	return func() {
+		if start := readCPUTime(); callback != nil {
+			callback()
+			*l.total += readCPUTime() - start
+		}
+	}
+}
+
+func (l timedLoop) Post(callback func()) { l.Loop.Post(l.wrapCallback(callback)) }
+
+func (l timedLoop) After(delay time.Duration, callback func()) (cancel func()) {
+	return l.Loop.After(delay, l.wrapCallback(callback))
+}
+
+func (l timedLoop) Go(work func() func()) {
+	l.Loop.Go(func() (completion func()) {
+		l.wrapCallback(func() { completion = work() })()
+		return l.wrapCallback(completion)
+	})
+}
