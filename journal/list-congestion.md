@@ -36,6 +36,16 @@ that fills the lists can still congest a pool that is short of cores.
 
 The cost: an author that proposes and stalls can now impose 500 ms between turns in place of 250, until its slot's cutoff. The turns of the honest authors remain.
 
+## The second feedback loop
+
+With the longer spacing, one run on a machine with a load average of 110 formed no list for 100 s, while blocks were normal. The sampled hosts sent 2.1 Mbit/s in place of 0.3.
+A wallet without a list asks three more hosts every 2 s. Each of those forwards the transfer, with its certificate, to 16 authors a second on four paths, and announces its demand to
+every host every 2 s. In the traced runs, forwards at the pinned host rose from 400 to 1,200 in half a second, and a leaf's signatures wait behind its own forwards there.
+That this was the cause of that run is inferred, because it had no trace.
+
+While two proposals are uncertified, a host with few transfers now forwards them only to the first four authors of a slot, and to one more every 250 ms after its first second.
+A fixed four would have left the others without forwards during a halt. Its announcements back off to one in 16 s.
+
 ## Runs
 
 ms from send to list, the slowest of ten wallets, on 16 cores of an AMD EPYC virtual machine that other work shared.

@@ -168,3 +168,19 @@ func TestAuthorsProposeTheMoreOftenTheMoreIsNewAndTheSoonerListsAreCertified(t *
 		})
 	}
 }
+
+// Wallets without a list ask ever more hosts, so the traffic of each must fall while no list forms.
+func TestHostSendsFewerForwardsAndDemandsWhileNoProposalIsCertified(t *testing.T) {
+	n := newFullNetwork(t, &censorPolicy{}, func(options *testchain.Options) { options.PipelineDepth, options.ListAuthorCount = 2, 16 })
+	n.isDropped = func(entry envelope) bool { _, isSignature := entry.message.(*wire.ListSignature); return isSignature }
+	host, transfer := n.hosts[0], n.NewTransfer(3, 4, 7, 0)
+	_, err := host.SubmitForInclusion(&transfer, nil, "wallet")
+	n.check(err)
+	n.scheduler.RunFor(3 * time.Second)
+	n.sent = nil
+	n.scheduler.RunFor(6 * time.Second)
+	forwardCount, demandCount := countSent[wire.ListForward](n.network), len(listSent[wire.ListDemand](n.network, host, n.hosts[1].peer))
+	if forwardCount == 0 || forwardCount > 6*6 || demandCount != 1 {
+		t.Fatalf("the host sent %d forwards and %d demands in 6 s, expected at most 36 and 1", forwardCount, demandCount)
+	}
+}

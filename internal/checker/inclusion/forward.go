@@ -9,8 +9,12 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
-// outboundLifetime is the time after which an author that has not proposed gets its forwards again.
-const outboundLifetime = 2 * time.Second
+const (
+	// outboundLifetime is the time after which an author that has not proposed gets its forwards again.
+	outboundLifetime = 2 * time.Second
+	// congestedAuthorCount is the count of a slot's authors whose turns at repeatSpacing begin within a second.
+	congestedAuthorCount = int(time.Second / repeatSpacing)
+)
 
 // forwarder keeps each author of the open slots, and of as many later ones, supplied with one list's worth of unlisted
 // transfers of each class. A few transfers thus reach each of them, and many are divided among them.
@@ -42,7 +46,7 @@ func (f *forwarder) forwardTransfers(table *pendingTable) {
 		clear(f.outbound)
 		return
 	}
-	targets := f.listTargets()
+	targets := f.listTargets(len(queues[classFunded]) + len(queues[classUnfunded]))
 	for class, queue := range queues {
 		limit := min(len(queue), f.GetCurrentEpoch().GetListLengthLimit())
 		fillTargets(slices.DeleteFunc(slices.Clone(targets), func(target *outboundState) bool {
@@ -61,12 +65,24 @@ func (f *forwarder) forwardTransfers(table *pendingTable) {
 }
 
 // listTargets returns the reachable authors without a known proposal. Those of later slots propose as soon as they
-// learn their slot, however late this host does.
-func (f *forwarder) listTargets() (targets []*outboundState) {
+// learn their slot, however late this host does. While the pool is congested, a few transfers go only to the authors
+// whose turn can come: waiting wallets ask ever more hosts, whose forwards would keep the uplinks congested.
+func (f *forwarder) listTargets(transferCount int) (targets []*outboundState) {
+	epoch := f.GetCurrentEpoch()
+	isLimited := epoch.GetVersion() > 1 && 2*transferCount <= epoch.GetListLengthLimit() && f.isCongested(newSpacing)
 	now, firstSlot := f.Loop.Elapsed(), f.getFirstOpenSlot()
 	maps.DeleteFunc(f.outbound, func(key proposalKey, state *outboundState) bool { return key.slot < firstSlot || now >= state.expiry })
-	for slot := firstSlot; slot <= f.finalNumber+f.GetCurrentEpoch().GetOpenSlotCount(); slot++ {
-		for _, author := range f.getAuthors(slot) {
+	for slot := firstSlot; slot <= f.finalNumber+epoch.GetOpenSlotCount(); slot++ {
+		authors := f.getAuthors(slot)
+		if isLimited {
+			// During a halt, the later authors' turns come too.
+			age := time.Duration(0)
+			if slot <= f.finalNumber {
+				age = now - f.hold.getLearnTime(slot)
+			}
+			authors = authors[:min(len(authors), max(congestedAuthorCount, int(age/repeatSpacing)+1))]
+		}
+		for _, author := range authors {
 			key, peer := proposalKey{slot, author}, f.getAuthorPeer(slot, author)
 			if f.hasProposal(key) || f.Verifications.IsBanned(peer) || peer != f.Self && !f.IsReachable(peer) {
 				continue

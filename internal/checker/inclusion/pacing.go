@@ -30,12 +30,10 @@ type pacer struct {
 	*shared
 	// proposedSlots maps a transaction ID to the highest slot of a proposal that holds it. Any other ID is new.
 	proposedSlots map[protocol.Hash]uint64
-	// uncertified holds the known proposals that have no certified list and are not past their cutoff.
-	uncertified map[proposalKey]bool
 }
 
 func newPacer(s *shared) *pacer {
-	return &pacer{shared: s, proposedSlots: map[protocol.Hash]uint64{}, uncertified: map[proposalKey]bool{}}
+	return &pacer{shared: s, proposedSlots: map[protocol.Hash]uint64{}}
 }
 
 func (p *pacer) recordProposal(proposal *protocol.ListProposal, isCertified bool) {
@@ -60,10 +58,15 @@ func (p *pacer) getSpacing(candidates []*candidate) time.Duration {
 	}
 	spacing := p.getUsualSpacing(candidates)
 	// Full lists keep their rate, because the lists of a flood would otherwise not keep up with it.
-	if spacing > fullSpacing && time.Duration(len(p.uncertified))*spacing >= maxAcknowledgementTime {
+	if spacing > fullSpacing && p.isCongested(spacing) {
 		return congestedSpacing
 	}
 	return spacing
+}
+
+// isCongested reports whether acknowledgements are late for proposals that are spacing apart.
+func (s *shared) isCongested(spacing time.Duration) bool {
+	return time.Duration(len(s.uncertified))*spacing >= maxAcknowledgementTime
 }
 
 func (p *pacer) getUsualSpacing(candidates []*candidate) time.Duration {

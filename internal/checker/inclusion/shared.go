@@ -14,7 +14,9 @@ import (
 
 const (
 	// demandInterval is the time after the host's last wire.ListDemand or any certified list until it sends another.
-	demandInterval = 2 * time.Second
+	// It doubles with each of its own up to maxDemandInterval, which is below holdLifetime, until a list is certified.
+	demandInterval    = 2 * time.Second
+	maxDemandInterval = 16 * time.Second
 	// cachedSlotCount exceeds the count of slots for which a host accepts forwards.
 	cachedSlotCount = 4 * protocol.MaxListAuthorCount
 )
@@ -34,8 +36,10 @@ type shared struct {
 	funds       *fundsVerifier
 	authorCache *lru.Cache[uint64, []uint32]
 	// listed maps a transaction ID to its inclusion list with the highest deadline, until that has passed.
-	listed         map[protocol.Hash]*protocol.InclusionList
-	nextDemandTime time.Duration
+	listed map[protocol.Hash]*protocol.InclusionList
+	// uncertified holds the known proposals that have no certified list and are not past their cutoff.
+	uncertified                 map[proposalKey]bool
+	nextDemandTime, demandDelay time.Duration
 }
 
 func newShared(options Options) *shared {
@@ -44,6 +48,7 @@ func newShared(options Options) *shared {
 		Options: options, finalNumber: finalNumber, funds: newFundsVerifier(options.Chain, options.Finality),
 		hold:        &hold{Environment: options.Environment, isAlwaysEnabled: options.AlwaysHold, startNumber: finalNumber},
 		authorCache: verification.NewCache[uint64, []uint32](cachedSlotCount), listed: map[protocol.Hash]*protocol.InclusionList{},
+		uncertified: map[proposalKey]bool{},
 	}
 }
 
@@ -108,9 +113,12 @@ func (s *shared) fetchCertificate(peer wire.Peer, number uint64) {
 // announceDemand enables the hold on every host.
 func (s *shared) announceDemand() {
 	if s.Loop.Elapsed() >= s.nextDemandTime {
-		s.postponeDemand()
+		s.demandDelay = min(max(2*s.demandDelay, demandInterval), maxDemandInterval)
+		s.nextDemandTime = s.Loop.Elapsed() + s.demandDelay
 		s.Broadcast(s.GetCurrentEpoch(), &wire.ListDemand{}, nil)
 	}
 }
 
-func (s *shared) postponeDemand() { s.nextDemandTime = s.Loop.Elapsed() + demandInterval }
+func (s *shared) postponeDemand() {
+	s.nextDemandTime, s.demandDelay = s.Loop.Elapsed()+demandInterval, 0
+}
