@@ -31,13 +31,14 @@ type BlockTimes struct {
 
 // capacityEstimator holds the rule for overload (journal/admission-by-delay.md). The capacity is the count of transfers
 // that the pipeline's slowest stage handles in one period. A block holds at most one capacity, and a transfer is admitted
-// unless pipeline_depth + 1 capacities are ahead of it, so that it is final within as many periods.
+// unless pipeline_depth + 1 blocks are ahead of it, or more transfers than become final in as many periods.
 //
 // A block's stage time is a fixed cost plus a cost for each transfer, so it gives the capacity only within bounds. The
 // estimate moves as little as the bounds require. It takes two consecutive blocks to prove a capacity, and two to refute it.
 type capacityEstimator struct {
 	interval, period time.Duration
 	depth            int
+	drain            drainMeter
 
 	capacity int
 	// upperBound is that of the last block, and provenCapacity is its lower bound within its parent's upper bound.
@@ -51,7 +52,7 @@ type capacityEstimator struct {
 
 func newCapacityEstimator(parameters *protocol.Parameters) capacityEstimator {
 	e := capacityEstimator{interval: parameters.BlockInterval(), period: max(parameters.BlockInterval(), minPeriod), depth: int(parameters.GetDepth())}
-	e.capacity = e.getAssumedCapacity()
+	e.capacity, e.drain = e.getAssumedCapacity(), drainMeter{targetDelay: time.Duration(e.depth+1) * e.period, minLimit: (e.depth + 1) * minCapacity}
 	return e
 }
 
@@ -109,14 +110,18 @@ func (e *capacityEstimator) observeBlock(transferCount int, times BlockTimes, co
 // getBlockLimit takes the counts of the pending transfers that are verified, and that wait for verification. While that
 // wait is long, admission alone saturates the cores, so a block holds only what earlier ones have proven.
 func (e *capacityEstimator) getBlockLimit(verifiedCount, incomingCount int) int {
+	limit := e.capacity
 	if incomingCount > verifiedCount/8 {
-		return max(int(e.provenCapacity), minCapacity)
+		limit = max(int(e.provenCapacity), minCapacity)
 	}
-	return e.capacity
+	// The blocks in flight share the backlog. That still lets the final rate rise.
+	return e.drain.applyLimit(limit, e.depth)
 }
 
-// getBacklogLimit covers the blocks in flight and the next one.
-func (e *capacityEstimator) getBacklogLimit() int { return (e.depth + 1) * e.capacity }
+// getBacklogLimit covers the blocks in flight and the next one. Its arguments are those of getBlockLimit.
+func (e *capacityEstimator) getBacklogLimit(verifiedCount, incomingCount int) int {
+	return e.drain.applyLimit((e.depth+1)*e.getBlockLimit(verifiedCount, incomingCount), 1)
+}
 
 // getRetryDelay returns the time until the next commit is expected to free space, and at least a quarter of the time between commits.
 func (e *capacityEstimator) getRetryDelay(now time.Time) time.Duration {

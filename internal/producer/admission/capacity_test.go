@@ -20,6 +20,8 @@ type networkModel struct {
 	capacityEstimator
 	ordering, certification stageCost
 	latency                 time.Duration
+	// handover follows ordering, and is in no stage that the estimator sees.
+	handover stageCost
 
 	now, nextBuildTime, certificationEnd time.Duration
 	inFlight                             []modelBlock
@@ -47,13 +49,14 @@ func newNetworkModel(interval time.Duration, depth int, latency, transferDuratio
 func (m *networkModel) offerLoad(rate int, duration time.Duration) (result modelResult) {
 	getTime := func(offset time.Duration) time.Time { return time.Unix(1e9, 0).Add(offset) }
 	for end := m.now + duration; m.now < end; m.now += time.Millisecond {
-		admittedCount := min(rate/1000, max(0, m.getBacklogLimit()-m.pendingCount))
+		admittedCount := min(rate/1000, max(0, m.getBacklogLimit(m.pendingCount, 0)-m.pendingCount))
 		m.pendingCount, m.queuedCount = m.pendingCount+admittedCount, m.queuedCount+admittedCount
 		result.refusedCount += rate/1000 - admittedCount
 		for ; len(m.inFlight) > 0 && m.inFlight[0].certified <= m.now; m.inFlight = m.inFlight[1:] {
 			block := m.inFlight[0]
 			m.observeBlock(block.count, BlockTimes{getTime(block.start), getTime(block.ordered), getTime(block.certified)}, getTime(m.now))
 			m.pendingCount, result.finalCount = m.pendingCount-block.count, result.finalCount+block.count
+			m.drain.observeCommit(block.count, m.pendingCount, getTime(m.now))
 			result.maxDuration = max(result.maxDuration, block.certified-block.start)
 		}
 		if len(m.inFlight) < m.depth && m.now >= m.nextBuildTime {
@@ -62,7 +65,7 @@ func (m *networkModel) offerLoad(rate int, duration time.Duration) (result model
 			}
 			count := min(m.queuedCount, m.getBlockLimit(m.pendingCount, 0), protocol.MaxBlockTransactionsLimit)
 			ordered := m.now + m.ordering.getDuration(count)
-			m.queuedCount, m.nextBuildTime = m.queuedCount-count, max(m.now+m.interval, ordered)
+			m.queuedCount, m.nextBuildTime = m.queuedCount-count, max(m.now+m.interval, ordered+m.handover.getDuration(count))
 			m.certificationEnd = max(m.certificationEnd, ordered) + m.certification.getDuration(count)
 			m.inFlight = append(m.inFlight, modelBlock{count, m.now, ordered, m.certificationEnd + m.latency})
 			result.maxLeftCount = max(result.maxLeftCount, m.queuedCount)
@@ -85,7 +88,7 @@ func TestOverloadKeepsTheBottleneckBusyAndTheDelayOnTarget(t *testing.T) {
 				m, peakRate := newNetworkModel(interval, depth, 70*time.Millisecond, transferDuration), int(time.Second/transferDuration)
 				m.offerLoad(factor*peakRate, 30*time.Second)
 				result, targetDelay := m.offerLoad(factor*peakRate, 100*time.Second), time.Duration(depth+1)*m.period
-				delay := time.Duration(m.getBacklogLimit()) * 100 * time.Second / time.Duration(result.finalCount)
+				delay := time.Duration(m.getBacklogLimit(m.pendingCount, 0)) * 100 * time.Second / time.Duration(result.finalCount)
 				if result.finalCount < 90*peakRate || delay > targetDelay*21/20 {
 					t.Errorf("interval %s, depth %d: result is %+v with a delay of %s, expected %d final transfers within %s", interval, depth, result, delay, 90*peakRate, targetDelay)
 				}

@@ -102,7 +102,7 @@ func (c *Controller) HandleConnect(producer wire.Peer) { c.peers[producer].mayLa
 
 // GetGoingFee returns the lowest fee that is ahead of the congestion. It is safe for concurrent use.
 func (c *Controller) GetGoingFee() uint64 {
-	return max(c.GetCurrentEpoch().MinFee, c.Pool.GetGoingFee())
+	return max(c.GetCurrentEpoch().MinFee, c.Pool.GetSuggestedFee())
 }
 
 // HandleOrdered runs before the child of a block in flight starts. times is as for HandleCommit.
@@ -114,8 +114,11 @@ func (c *Controller) HandleOrdered(transferCount int, times BlockTimes) {
 
 // HandleCommit runs when a block of transferCount transfers is committed. times.Start is zero if this producer did not follow it.
 func (c *Controller) HandleCommit(transferCount int, times BlockTimes) {
-	if c.retryLimit = 0; !times.Start.IsZero() {
+	if c.retryLimit = 0; times.Start.IsZero() {
+		c.estimator.drain.skipCommits()
+	} else {
 		c.estimator.observeBlock(transferCount, times, c.Loop.Now())
+		c.estimator.drain.observeCommit(transferCount, c.Pool.GetExecutableCount()+c.incomingCount, c.Loop.Now())
 	}
 	c.Tick()
 }

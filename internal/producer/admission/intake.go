@@ -77,7 +77,7 @@ func (c *Controller) updateBacklog() {
 		lengths[index] = c.peers[producer].queuedTransfers
 	}
 	c.incomingCount = countIncomingTransfers(lengths, epoch.GetFaultLimit())
-	c.Pool.SetBacklog(c.estimator.getBacklogLimit(), c.incomingCount)
+	c.Pool.SetBacklog(c.estimator.getBacklogLimit(c.Pool.GetExecutableCount(), c.incomingCount), c.incomingCount)
 }
 
 // countIncomingTransfers sorts and sums the lengths of the producers' queues. The faultLimit longest count as

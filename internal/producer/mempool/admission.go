@@ -216,7 +216,7 @@ func (p *Pool) addChunk(entries []*Entry, accounts []trie.Slot, finalNumber uint
 			p.evictCheapest()
 		}
 	}
-	p.goingFee.Store(max(p.lastGoingFee, p.computeGoingFee()))
+	p.suggestedFee.Store(max(p.lastSuggestedFee, p.computeSuggestedFee()))
 }
 
 // checkNonce returns the refusals that do not depend on the free space. queue may be nil.

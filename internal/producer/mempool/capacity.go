@@ -64,6 +64,7 @@ type backlog struct {
 // It does not wait for the pool's lock.
 func (p *Pool) SetBacklog(limit, incomingCount int) {
 	p.backlogLimit.Store(int64(min(limit, p.config.MaxTransferCount)))
+	p.lowestLimit.Store(min(p.lowestLimit.Load(), int64(limit)))
 	p.incomingCount.Store(int64(incomingCount))
 }
 

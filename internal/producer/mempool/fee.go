@@ -43,12 +43,13 @@ func (h *feeHistogram) countAhead(fee uint64) (count int) {
 	return count
 }
 
-// GetGoingFee returns the lowest fee that is ahead of the congestion, or 0 if there is none.
+// GetSuggestedFee returns the lowest fee that is ahead of the congestion, or 0 if there is none.
 // It does not wait for the pool's lock.
-func (p *Pool) GetGoingFee() uint64 { return p.goingFee.Load() }
+func (p *Pool) GetSuggestedFee() uint64 { return p.suggestedFee.Load() }
 
-// computeGoingFee returns the lowest fee that leaves a quarter of the backlog limit free.
-func (p *Pool) computeGoingFee() uint64 { return p.findFee(p.getBacklog().limit * 3 / 4) }
+// computeSuggestedFee returns the lowest fee that leaves a quarter of the backlog limit free. It takes the lowest recent
+// limit, because a limit that alternates holds the pool near its low value.
+func (p *Pool) computeSuggestedFee() uint64 { return p.findFee(int(p.lowestLimit.Load()) * 3 / 4) }
 
 // findFee returns the lowest fee that has at most aheadCount executable transfers ahead of it.
 func (p *Pool) findFee(aheadCount int) uint64 {

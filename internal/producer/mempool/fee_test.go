@@ -33,7 +33,7 @@ func TestEmptiedAccountGetsNoTransferIntoABlockAndRaisesNoFee(t *testing.T) {
 		err = c.submit(makePayment(0, 1, nonce+1, 1, 1e18))
 	}
 	requireError(t, err, ErrUnfunded)
-	requireCount(t, "fee units", int(c.pool.GetGoingFee()), 0)
+	requireCount(t, "fee units", int(c.pool.GetSuggestedFee()), 0)
 	requireCount(t, "transfers in the first block", len(c.finalize(t, 1000)), 1)
 	requireCount(t, "transfers in the second block", len(c.finalize(t, 1000)), 0)
 }
@@ -65,19 +65,19 @@ func TestRecipientSpendsInTheBlockAfterItsReceipt(t *testing.T) {
 	}
 }
 
-func TestGoingFeeIsFinalInTheNextBlockWhileAFloodRaisesItsFee(t *testing.T) {
+func TestSuggestedFeeIsFinalInTheNextBlockWhileAFloodRaisesItsFee(t *testing.T) {
 	const blockSize, walletCount, floodCount = 100, 20, 400
 	c := newChain(NewConfig(blockSize), 20*floodCount)
 	c.pool.SetBacklog(blockSize*5/2, 0)
-	requireCount(t, "fee units without congestion", int(c.pool.GetGoingFee()), 0)
+	requireCount(t, "fee units without congestion", int(c.pool.GetSuggestedFee()), 0)
 	for index, floodFee := range []uint64{0, 0, 1, 2, 100, 100, 101, 200, 300, 1e6} {
 		c.admitWithFee((index+1)*floodCount, floodCount, floodFee)
-		goingFee := c.pool.GetGoingFee()
-		if goingFee <= floodFee || goingFee > floodFee+floodFee/8+1 {
-			t.Fatalf("going fee is %d under a flood that pays %d", goingFee, floodFee)
+		suggestedFee := c.pool.GetSuggestedFee()
+		if suggestedFee <= floodFee || suggestedFee > floodFee+floodFee/8+1 {
+			t.Fatalf("suggested fee is %d under a flood that pays %d", suggestedFee, floodFee)
 		}
 		requireCount(t, "wallets admitted at the flood's fee", c.admitWithFee(0, walletCount, floodFee), 0)
-		requireCount(t, "wallets admitted at the going fee", c.admitWithFee(0, walletCount, goingFee), walletCount)
+		requireCount(t, "wallets admitted at the suggested fee", c.admitWithFee(0, walletCount, suggestedFee), walletCount)
 		c.finalize(t, blockSize)
 		for wallet := range walletCount {
 			requireCount(t, "final transfers of a wallet", int(c.accounts[getAddress(wallet)].Nonce), index+1)
@@ -89,16 +89,16 @@ func TestGoingFeeIsFinalInTheNextBlockWhileAFloodRaisesItsFee(t *testing.T) {
 	for range 3 {
 		c.finalize(t, blockSize)
 	}
-	requireCount(t, "fee units after the flood", int(c.pool.GetGoingFee()), 0)
+	requireCount(t, "fee units after the flood", int(c.pool.GetSuggestedFee()), 0)
 }
 
-func TestGoingFeeDoesNotOverflow(t *testing.T) {
+func TestSuggestedFeeDoesNotOverflow(t *testing.T) {
 	c := newChain(NewConfig(100), 0)
 	c.pool.SetBacklog(1, 0)
 	c.setAccount(0, math.MaxUint64, 0)
 	requireError(t, c.submit(makePayment(0, 1, 0, 1, math.MaxUint64-1)), nil)
-	if fee := c.pool.GetGoingFee(); fee != math.MaxUint64 {
-		t.Errorf("going fee is %d, expected 2^64-1", fee)
+	if fee := c.pool.GetSuggestedFee(); fee != math.MaxUint64 {
+		t.Errorf("suggested fee is %d, expected 2^64-1", fee)
 	}
 }
 
@@ -111,4 +111,16 @@ func TestHigherFeesEvictTheEndOfALongCheapRun(t *testing.T) {
 	if stats := c.pool.GetStats(); stats.WaitingCount > 0 || stats.ExecutableCount > 393 || stats.ExecutableCount < 393-200/16 {
 		t.Errorf("stats are %+v, expected no nonce gap and a pool within a sixteenth of the run from its maximum of 393", stats)
 	}
+}
+
+// Lagging verification lowers the limit for moments, which keeps the pool far below the limit of the other moments.
+func TestSuggestedFeeFollowsTheLowestLimitSinceTheLastBlock(t *testing.T) {
+	c := newChain(NewConfig(1000), 500)
+	c.pool.SetBacklog(500, 0)
+	requireCount(t, "admitted transfers", c.admitWithFee(0, 500, 5), 500)
+	c.pool.SetBacklog(3000, 0)
+	c.finalize(t, 10)
+	requireCount(t, "fee units after a low limit", int(c.pool.GetSuggestedFee()), 6)
+	c.finalize(t, 10)
+	requireCount(t, "fee units one block later", int(c.pool.GetSuggestedFee()), 0)
 }

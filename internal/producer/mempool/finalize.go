@@ -32,8 +32,9 @@ const (
 func (p *Pool) Finalize(head Head, transfers []protocol.Transfer) {
 	p.mutex.Lock()
 	applied := p.getBacklog()
-	p.head, p.lastGoingFee, p.overloadFee = head, p.computeGoingFee(), p.findFee(applied.limit*31/32-applied.incomingCount)
-	p.goingFee.Store(p.lastGoingFee)
+	p.head, p.lastSuggestedFee, p.overloadFee = head, p.computeSuggestedFee(), p.findFee(applied.limit*31/32-applied.incomingCount)
+	p.suggestedFee.Store(p.lastSuggestedFee)
+	p.lowestLimit.Store(int64(applied.limit))
 	// A credit changes nothing for a sender that can pay, and Add reads the account again.
 	needsRecipients := p.unfundedCount > 0
 	p.unlock()

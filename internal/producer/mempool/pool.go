@@ -52,9 +52,11 @@ type Pool struct {
 	accounts Accounts
 	// backlogLimit and incomingCount are the arguments of SetBacklog.
 	backlogLimit, incomingCount atomic.Int64
+	// lowestLimit is the lowest backlogLimit since the last Finalize.
+	lowestLimit atomic.Int64
 	// executableCount is that of the last unlock.
 	executableCount atomic.Int64
-	goingFee        atomic.Uint64
+	suggestedFee    atomic.Uint64
 
 	mutex     sync.RWMutex
 	head      Head
@@ -67,9 +69,9 @@ type Pool struct {
 	nextSequence    uint64
 	// evictionIndex is the index in summaries at which evictCheapest resumes its search.
 	evictionIndex int
-	// lastGoingFee and overloadFee are from just before the last Finalize, when the pool was fullest. Fees below
+	// lastSuggestedFee and overloadFee are from just before the last Finalize, when the pool was fullest. Fees below
 	// overloadFee had less than 1/32 of the backlog limit free.
-	lastGoingFee, overloadFee uint64
+	lastSuggestedFee, overloadFee uint64
 
 	usage
 	executableCounts           feeHistogram
@@ -87,6 +89,7 @@ func New(config Config, accounts Accounts, head Head) *Pool {
 		byShortID:       newIndex(func(entry *Entry) uint64 { return entry.ShortID }),
 		recipientCounts: make([]int32, 2<<bits.Len(uint(config.MaxTransferCount))),
 	}
+	p.lowestLimit.Store(int64(config.MaxTransferCount))
 	p.SetBacklog(config.MaxTransferCount, 0)
 	return p
 }
