@@ -27,6 +27,8 @@ type Maintainer struct {
 // NewMaintainer returns the maintainer of a ledger that was just opened.
 func NewMaintainer(environment *environment.Environment, ledger *Ledger) *Maintainer {
 	environment.AddGauge("stored_block_bytes", "Size of the stored final blocks and their indexes.", func() float64 { return float64(ledger.Store.GetStoredBytes()) })
+	epoch := environment.GetCurrentEpoch()
+	ledger.Store.MergePhase = float64(max(epoch.GetProducerIndex(environment.Self), 0)) / float64(len(epoch.Producers))
 	return &Maintainer{Environment: environment, ledger: ledger, progress: ledger.replayed, nextMaintenance: idleMaintenanceInterval}
 }
 

@@ -110,6 +110,10 @@ func sortEntries(lists ...[]runindex.Entry) []runindex.Entry {
 // newEntries returns the block's sorted entries of kind. A skipped transaction changes no account, and has no account entry.
 func (b *Block) newEntries(kind keyKind, getKey func(keyKind, [32]byte) uint64) []runindex.Entry {
 	entries := make([]runindex.Entry, 0, (1+int(kind))*len(b.Transfers))
+	var senders []protocol.Address
+	if kind == kindAccount {
+		senders = protocol.ComputeSenderAddresses(b.Transfers)
+	}
 	for index := range b.Transfers {
 		add := func(key [32]byte) {
 			entries = append(entries, runindex.Entry{Key: getKey(kind, key), Value: Position{b.Header.Number, uint32(index)}.encode()})
@@ -117,7 +121,7 @@ func (b *Block) newEntries(kind keyKind, getKey func(keyKind, [32]byte) uint64) 
 		if kind == kindID {
 			add(b.GetIDs()[index])
 		} else if b.Results[index] != protocol.ResultSkipped {
-			add(b.Transfers[index].Sender.Address())
+			add(senders[index])
 			add(b.Transfers[index].Recipient)
 		}
 	}
@@ -224,7 +228,7 @@ func (s *Store) mergeRuns() (bool, error) {
 	if current, _ := s.getView(); current.First > 1 {
 		maxBlockCount = (current.Head + 1 - current.First) / minRunCount
 	}
-	wasDue, err := s.index.Merge(maxBlockCount)
+	wasDue, err := s.index.Merge(maxBlockCount, s.MergePhase)
 	if errors.Is(err, runindex.ErrDamaged) {
 		s.Logger.Error("rebuilding a part of the index", "error", err)
 		return true, nil

@@ -38,6 +38,8 @@ type Config struct {
 	RetentionBlocks, RetentionBytes uint64
 	// Archive lifts those bounds, for this and every later Open, until one has PruneArchive without Archive.
 	Archive, PruneArchive bool
+	// MergePhase, in [0, 1), staggers the merges of the index among the producers. It may change until the store is shared.
+	MergePhase float64
 }
 
 // Store holds the blocks of one chain. Locks are taken in the order of the fields.

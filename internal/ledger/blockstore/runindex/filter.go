@@ -11,10 +11,11 @@ const (
 
 // listFilterBits returns the bits of a filter page that are set if the page with index page has key.
 func listFilterBits(page int, key uint64) (bits [4]int) {
+	firstBit := page % groupPageCount * filterBitCount
 	for index := range bits {
 		// The keys of one page share their leading bits.
 		key = (key ^ key>>32) * 0x9e3779b97f4a7c15
-		bits[index] = page%groupPageCount*filterBitCount + int(key>>40)%filterBitCount
+		bits[index] = firstBit + int(uint32(key>>40)%filterBitCount)
 	}
 	return bits
 }

@@ -32,13 +32,13 @@ func TestIndexMatchesModelAcrossMergesAndCrashes(t *testing.T) {
 		slices.SortFunc(entries, CompareEntries)
 		requireValue(0, index.Add(Range{number, number}, entries))
 		requireValue(0, fileSystem.SyncDirectory())
-		if requireValue(index.Merge(numberCount)); number%3 == 0 {
+		if requireValue(index.Merge(numberCount, 0)); number%3 == 0 {
 			fileSystem.Crash(random)
 			index = requireValue(Open(fileSystem, "chain"))
 		}
 	}
 	for wasDue := true; wasDue; {
-		wasDue = requireValue(index.Merge(numberCount))
+		wasDue = requireValue(index.Merge(numberCount, 0))
 	}
 	if names := requireValue(fileSystem.ListFiles()); len(names) != len(index.runs) || index.runs[0].entryCount <= mergeStepEntryCount {
 		t.Errorf("files are %v for %d runs, of which the first has %d entries", names, len(index.runs), index.runs[0].entryCount)
@@ -64,28 +64,56 @@ func TestMergingBoundsRunsAndRewrites(t *testing.T) {
 		"daily":  func(step int) int { return int(150_000 * (1 + math.Sin(float64(step)/50))) },
 	} {
 		for _, isBackfill := range []bool{false, true} {
-			var runs []*run
-			var maxRunCount, addedEntries, rewrittenEntries int
-			for step := range addedCount {
-				position, number := len(runs), uint64(step)
-				if isBackfill {
-					position, number = 0, addedCount-number
+			for _, phase := range []float64{0, 0.49, 0.5} {
+				maxRunCount, rewriteCount, _ := simulateMerges(addedCount, getSize, isBackfill, phase)
+				if maxRunCount > 30 || rewriteCount > 7 {
+					t.Errorf("%s sizes, backfill %t, phase %g: up to %d runs and %g rewrites of an entry", name, isBackfill, phase, maxRunCount, rewriteCount)
 				}
-				runs = slices.Insert(runs, position, &run{Range: Range{256 * number, 256*number + 255}, entryCount: getSize(step)})
-				addedEntries += runs[position].entryCount
-				for inputs := selectMergeInputs(runs, math.MaxUint64); inputs != nil; inputs = selectMergeInputs(runs, math.MaxUint64) {
-					merged, start := &run{Range: Range{inputs[0].First, inputs[len(inputs)-1].Last}}, slices.Index(runs, inputs[0])
-					for _, input := range inputs {
-						merged.entryCount += input.entryCount
-					}
-					runs, rewrittenEntries = slices.Replace(runs, start, start+len(inputs), merged), rewrittenEntries+merged.entryCount
-				}
-				maxRunCount = max(maxRunCount, len(runs))
-			}
-			if maxRunCount > 30 || rewrittenEntries > 7*addedEntries {
-				t.Errorf("%s sizes, backfill %t: up to %d runs and %d rewrites of an entry", name, isBackfill, maxRunCount, rewrittenEntries/addedEntries)
 			}
 		}
+	}
+}
+
+// simulateMerges adds addedCount runs. largeSteps holds the steps with a merge of at least 50 of them.
+func simulateMerges(addedCount int, getSize func(step int) int, isBackfill bool, phase float64) (maxRunCount int, rewriteCount float64, largeSteps []int) {
+	var runs []*run
+	var addedEntries, rewrittenEntries int
+	for step := range addedCount {
+		position, number := len(runs), uint64(step)
+		if isBackfill {
+			position, number = 0, uint64(addedCount-step)
+		}
+		runs = slices.Insert(runs, position, &run{Range: Range{256 * number, 256*number + 255}, entryCount: getSize(step)})
+		addedEntries += runs[position].entryCount
+		for inputs := selectMergeInputs(runs, math.MaxUint64, phase); inputs != nil; inputs = selectMergeInputs(runs, math.MaxUint64, phase) {
+			merged, start := &run{Range: Range{inputs[0].First, inputs[len(inputs)-1].Last}}, slices.Index(runs, inputs[0])
+			for _, input := range inputs {
+				merged.entryCount += input.entryCount
+			}
+			if merged.Last-merged.First >= 50*256 {
+				largeSteps = append(largeSteps, step)
+			}
+			runs, rewrittenEntries = slices.Replace(runs, start, start+len(inputs), merged), rewrittenEntries+merged.entryCount
+		}
+		maxRunCount = max(maxRunCount, len(runs))
+	}
+	return maxRunCount, float64(rewrittenEntries) / float64(addedEntries), largeSteps
+}
+
+// A quorum of 8 producers tolerates 2 slow ones.
+func TestAtMostTwoOfEightPhasesStartALargeMergeTogether(t *testing.T) {
+	producerCounts := map[int]int{}
+	for producer := range 8 {
+		maxRunCount, rewriteCount, steps := simulateMerges(1000, func(int) int { return 300_000 }, false, float64(producer)/8)
+		t.Logf("producer %d: %d runs, %.2f rewrites, large merges at %v", producer, maxRunCount, rewriteCount, steps)
+		for _, step := range steps {
+			if producerCounts[step]++; producerCounts[step] > 2 {
+				t.Errorf("%d producers merge at step %d", producerCounts[step], step)
+			}
+		}
+	}
+	if len(producerCounts) == 0 {
+		t.Error("no merge was large")
 	}
 }
 

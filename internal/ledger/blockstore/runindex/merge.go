@@ -2,6 +2,7 @@ package runindex
 
 import (
 	"errors"
+	"math"
 	"slices"
 )
 
@@ -27,7 +28,8 @@ type merge struct {
 }
 
 // selectMergeInputs returns the oldest adjacent runs that are due to be merged into at most maxBlockCount numbers.
-func selectMergeInputs(runs []*run, maxBlockCount uint64) []*run {
+func selectMergeInputs(runs []*run, maxBlockCount uint64, phase float64) []*run {
+	factor := mergeFactor + phase - math.Round(phase)
 	for start := range runs {
 		total, largest := 0, 0
 		for end := start; end < len(runs) && runs[end].Last-runs[start].First < maxBlockCount; end++ {
@@ -35,7 +37,7 @@ func selectMergeInputs(runs []*run, maxBlockCount uint64) []*run {
 				break
 			}
 			size := runs[end].entryCount + blockWeight*int(runs[end].Last+1-runs[end].First)
-			if total, largest = total+size, max(largest, size); total >= mergeFactor*largest {
+			if total, largest = total+size, max(largest, size); float64(total) >= factor*float64(largest) {
 				return runs[start : end+1]
 			}
 		}
@@ -44,10 +46,11 @@ func selectMergeInputs(runs []*run, maxBlockCount uint64) []*run {
 }
 
 // Merge does a bounded step of merging, and reports whether one was due. No merged run exceeds maxBlockCount numbers.
-func (x *Index) Merge(maxBlockCount uint64) (wasDue bool, err error) {
+// phase, in [0, 1), changes mergeFactor by up to a half, so that equal indexes do their large merges at different times.
+func (x *Index) Merge(maxBlockCount uint64, phase float64) (wasDue bool, err error) {
 	if x.merge == nil {
 		x.mutex.RLock()
-		inputs := selectMergeInputs(x.runs, maxBlockCount)
+		inputs := selectMergeInputs(x.runs, maxBlockCount, phase)
 		x.mutex.RUnlock()
 		if inputs == nil {
 			return false, nil
