@@ -68,6 +68,18 @@ func TestDamageToTheLastSyncedWriteIsReportedAfterACrash(t *testing.T) {
 	f.reopenAndWrite()
 }
 
+func TestKillAfterTheFirstStartNeedsNoRebuild(t *testing.T) {
+	f := newFixture(t, 1)
+	f.writeNumberedKeys(1)
+	f.crash(false)
+	var log bytes.Buffer
+	database, err := openDatabase(f.indexDisk, f.segmentDisk, testPath, testProfile, slog.New(slog.NewTextHandler(&log, nil)))
+	f.check(err)
+	if f.check(database.Close()); log.Len() > 0 {
+		t.Errorf("the log is %q, expected nothing", &log)
+	}
+}
+
 func TestTruncatedOrMissingSegmentIsReportedAndLosesNoOther(t *testing.T) {
 	original := newFixture(t, 1)
 	original.writeNumberedKeys(30)

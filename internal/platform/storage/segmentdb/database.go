@@ -129,7 +129,7 @@ func openDatabase(fileSystem vfs.FS, files storage.FileSystem, path string, prof
 	if d.lock, err = fileSystem.Lock(fileSystem.PathJoin(path, lockFileName)); err != nil {
 		return nil, fmt.Errorf("lock database %s: %w", path, err)
 	}
-	for _, step := range []func() error{d.moveLegacyFiles, d.recoverLog, d.migrateLegacyData} {
+	for _, step := range []func() error{d.moveLegacyFiles, d.recoverLog, d.flushIndex, d.migrateLegacyData} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("open database %s: %w", path, errors.Join(err, d.closeFiles()))
 		}
@@ -186,10 +186,15 @@ func (d *Database) rotateLog() error {
 	}
 	// Readers of an earlier list never see the appended element.
 	d.setSealed(append(d.sealed.Load().ordered, sealed))
-	return d.updateIndex(func(batch indexBatch) {
+	if err := d.updateIndex(func(batch indexBatch) {
 		batch.addSealed(sealed)
 		batch.setCheckpoint(d.log.getActive())
-	})
+	}); err != nil {
+		return err
+	}
+	// The next start then replays about one segment, and notices if the new one is missing.
+	_, err = d.index.AsyncFlush()
+	return err
 }
 
 func (d *Database) updateIndex(edit func(indexBatch)) error {

@@ -29,6 +29,8 @@ const (
 	// directory's version, and would take this directory for an empty database.
 	guardFileName = "marker.format-version.999999.999"
 	removedSuffix = ".removed"
+	// batchesPerSegment bounds what an interrupted migration copies twice.
+	batchesPerSegment = 4
 )
 
 var (
@@ -147,7 +149,7 @@ func (d *Database) migrateLegacyData() error {
 	return removeAtomically(fileSystem, legacyPath)
 }
 
-// moveKeys needs extra space for Profile.SegmentSize, and for the tables that it has moved in part.
+// moveKeys needs extra space for one batch, and for the tables that it has moved in part.
 func (d *Database) moveKeys(legacy *pebbledb.Database) error {
 	for start := []byte{0}; ; { // No key is empty.
 		end, err := d.copyBatch(legacy, start)
@@ -183,7 +185,7 @@ func (d *Database) copyBatch(legacy *pebbledb.Database, start []byte) (end []byt
 			err, entries, frameSize = d.Write(entries...), entries[:0], 0
 		}
 		entries = append(entries, storage.Entry{Key: bytes.Clone(key), Value: append([]byte{}, value...)})
-		if batchSize, frameSize = batchSize+size, frameSize+size; batchSize >= d.profile.SegmentSize {
+		if batchSize, frameSize = batchSize+size, frameSize+size; batchSize >= d.profile.SegmentSize/batchesPerSegment {
 			end = append(bytes.Clone(key), 0)
 		}
 		return err == nil && end == nil

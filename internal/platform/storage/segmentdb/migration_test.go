@@ -43,7 +43,7 @@ func newLegacyFixture(t *testing.T, tableCount, valueSize int) *fixture {
 }
 
 func TestKillOrPowerLossAtAnyStepOfAMigrationLosesNothing(t *testing.T) {
-	f := newLegacyFixture(t, 2, 200)
+	f := newLegacyFixture(t, 2, 60)
 	var mutex sync.Mutex
 	var crashes []*fixture
 	// A power loss leaves another disk after each sync, and a kill after each other change.
