@@ -16,8 +16,9 @@ const (
 	// The index is scanned for obsolete values after minCensusInterval, and for at most 1% of the time.
 	minCensusInterval = 5 * time.Second
 	censusPauseRatio  = 100
-	// A segment is rewritten once 1 in obsoleteRatio of its bytes is obsolete. It is small below 1 in smallRatio of
-	// Profile.SegmentSize, and smallRatio adjacent small ones are merged.
+	// A segment is replaced once at most 1 in smallRatio of its bytes is live. Its remaining values mostly expire soon, so
+	// it is replaced earlier only if 1 in obsoleteRatio of the bytes is obsolete, both in it and in the whole database.
+	// It is small below 1 in smallRatio of Profile.SegmentSize, and smallRatio adjacent small ones are merged.
 	obsoleteRatio = 4
 	smallRatio    = 8
 	maxInputCount = 16
@@ -106,21 +107,29 @@ func (d *Database) countLiveBytes() (map[uint64]int64, error) {
 	return liveSizes, errors.Join(scanErr, err)
 }
 
+func isSparse(size, liveSize int64) bool { return (size-liveSize)*obsoleteRatio >= size }
+
 // selectCompactions returns disjoint groups of adjacent segments, each of which is due to become one segment.
 func selectCompactions(segments []sizedSegment, liveSizes map[uint64]int64, segmentSize int64) (groups [][]sizedSegment) {
-	isSmall := func(candidate sizedSegment) bool { return candidate.size < segmentSize/smallRatio }
+	var databaseSize, databaseLiveSize int64
+	for _, next := range segments {
+		databaseSize, databaseLiveSize = databaseSize+next.size, databaseLiveSize+liveSizes[next.marker]
+	}
+	isCandidate := func(size, liveSize int64) bool {
+		return size < segmentSize/smallRatio || liveSize <= size/smallRatio || isSparse(size, liveSize) && isSparse(databaseSize, databaseLiveSize)
+	}
 	for start, end := 0, 0; start < len(segments); start = max(end, start+1) {
 		var totalSize, liveSize int64
 		for end = start; end < len(segments) && end-start < maxInputCount; end++ {
 			next, nextLiveSize := segments[end], liveSizes[segments[end].marker]
 			isAdjacent := end == start || next.first == segments[end-1].last+1 && liveSize+nextLiveSize <= segmentSize
-			if !isAdjacent || !isSmall(next) && (next.size-nextLiveSize)*obsoleteRatio < next.size {
+			if !isAdjacent || !isCandidate(next.size, nextLiveSize) {
 				break
 			}
 			totalSize, liveSize = totalSize+next.size, liveSize+nextLiveSize
 		}
 		// A lone small segment is not worth a rewrite, and an empty one would be rewritten without end.
-		if end-start >= smallRatio || totalSize >= segmentSize/smallRatio && (totalSize-liveSize)*obsoleteRatio >= totalSize {
+		if end-start >= smallRatio || totalSize >= segmentSize/smallRatio && isSparse(totalSize, liveSize) {
 			groups = append(groups, segments[start:end])
 		}
 	}

@@ -131,6 +131,32 @@ func TestPruningBoundsTheFilesAndKeepsALongLivedValue(t *testing.T) {
 	}
 }
 
+func TestPartlyObsoleteSegmentIsCopiedOnlyIfTheDatabaseIsSparse(t *testing.T) {
+	const segmentSize = 100
+	for _, test := range []struct {
+		liveSizes      []int64
+		expectedInputs []uint64
+	}{
+		{[]int64{50, 100, 100, 100}, nil},
+		{[]int64{5, 50, 100, 100, 100, 100, 100, 100}, []uint64{1}},
+		{[]int64{50, 50, 80, 40}, []uint64{1, 2, 4}},
+	} {
+		var segments []sizedSegment
+		var inputs []uint64
+		liveSizes := map[uint64]int64{}
+		for position, liveSize := range test.liveSizes {
+			number := uint64(position + 1)
+			segments, liveSizes[number] = append(segments, sizedSegment{segment{first: number, last: number, marker: number}, segmentSize}), liveSize
+		}
+		for _, input := range slices.Concat(selectCompactions(segments, liveSizes, segmentSize)...) {
+			inputs = append(inputs, input.first)
+		}
+		if !slices.Equal(inputs, test.expectedInputs) {
+			t.Errorf("with the live sizes %v the inputs are %v, expected %v", test.liveSizes, inputs, test.expectedInputs)
+		}
+	}
+}
+
 // hookedFileSystem calls onWrite before each write to a file, and counts the syncs.
 type hookedFileSystem struct {
 	storage.FileSystem
