@@ -2,8 +2,10 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { BucketchainError, getElement } from '../src/errors.ts';
-import { decodeBase64, encode, encodeBase64, MemoryStorage, Receipt, setBlsLibrary, verifyCertificate, verifyGenesis, Wallet, type BlsLibrary, type NativeVerifier } from '../src/node.ts';
-import { verifyGenesisNatively } from '../src/protocol/chain.ts';
+import { decode, decodeBase64, encode, encodeBase64, MemoryStorage, Receipt, setBlsLibrary, verifyCertificate, verifyGenesis, Wallet, type BlsLibrary, type NativeVerifier } from '../src/node.ts';
+import { hashSpec, verifyGenesisNatively } from '../src/protocol/chain.ts';
+import { restoreEpoch } from '../src/protocol/epoch-proof.ts';
+import { EpochRecord, LightGenesis } from '../src/protocol/structures.ts';
 import { BLS_LIBRARIES } from './support/bls-libraries.ts';
 import { buildRefusal, MockNetwork } from './support/mock-network.ts';
 import { buildNativeVerifier } from './support/native.ts';
@@ -64,6 +66,25 @@ test('both verifiers count the same signers in each bucket, and refuse the same 
   const withoutQuorum = testChain.buildBlock(testChain.genesisBlock, [], (checker) => checker >= 67).certificate;
   for (const invalid of [withoutQuorum, { ...certificate, backups: certificate.backups.slice(1) }]) {
     assert.deepEqual([nativeChain, testChain.chain].map((chain) => getVerdict(() => verifyCertificate(chain, invalid))), ['invalid_proof', 'invalid_proof']);
+  }
+});
+
+test('both verifiers read a genesis of version 3, also a successor, and accept only its own first epoch', () => {
+  const predecessor = new TestChain({ hasProducer: true });
+  for (const testChain of [predecessor, new TestChain({ hasProducer: true, predecessor: predecessor.genesisBlock })]) {
+    const genesis = decode(LightGenesis, testChain.genesisBytes);
+    const record = testChain.addEpoch(1n);
+    const { configuration } = record;
+    assert.ok(configuration);
+    const inherited = testChain === predecessor ? {} : { inheritedBondsHash: 'ab'.repeat(32) };
+    const spec = { ...genesis.spec, version: 3, parameters: { ...genesis.spec.parameters, pipelineDepth: 1 }, configuration, ...inherited };
+    const [id, bytes] = [hashSpec(spec), encode(LightGenesis, { ...genesis, spec })];
+    for (const chain of [verifyGenesis(id, bytes), verifyGenesisNatively(nativeVerifier, id, encodeBase64(bytes))]) {
+      assert.deepEqual([chain.spec.configuration?.bondAmount, chain.spec.inheritedBondsHash], [100n, inherited.inheritedBondsHash]);
+      const verdicts: unknown[] = [{}, { firstNumber: 2n }, { configuration: { ...configuration, bondAmount: 1n } }].map((change) =>
+        getVerdict(() => restoreEpoch(chain, encodeBase64(encode(EpochRecord, { ...record, previousHash: id, ...change }))).epochs.length));
+      assert.deepEqual(verdicts, [2, 'invalid_proof', 'invalid_proof']);
+    }
   }
 });
 

@@ -30,6 +30,7 @@ export class Devnet {
   genesisHash = '';
   producers: DevnetNode[] = [];
   checkers: DevnetNode[] = [];
+  private readonly binary = join(this.temporaryDirectory, 'bucketchain');
   private process: ChildProcess | undefined;
 
   get producerUrl(): string {
@@ -38,12 +39,18 @@ export class Devnet {
 
   /** `flags` override the default ones. */
   async start(...flags: string[]): Promise<void> {
-    const binary = join(this.temporaryDirectory, 'bucketchain');
-    await runCommand('go', ['build', '-o', binary, './cmd/bucketchain'], { cwd: join(PACKAGE_DIRECTORY, '../..') });
-    const child = (this.process = spawn(binary, ['devnet', '--dir', this.directory, ...SIZE_FLAGS, ...flags], { stdio: ['ignore', 'ignore', 'pipe'] }));
+    await runCommand('go', ['build', '-o', this.binary, './cmd/bucketchain'], { cwd: join(PACKAGE_DIRECTORY, '../..') });
+    await this.restart(...flags);
+  }
+
+  /** Stops any running nodes, and starts them on the same data. */
+  async restart(...flags: string[]): Promise<void> {
+    await this.stopProcess();
+    const manifestPath = join(this.directory, 'devnet.json');
+    rmSync(manifestPath, { force: true });
+    const child = (this.process = spawn(this.binary, ['devnet', '--dir', this.directory, ...SIZE_FLAGS, ...flags], { stdio: ['ignore', 'ignore', 'pipe'] }));
     let log = '';
     child.stderr.on('data', (chunk) => (log += String(chunk)));
-    const manifestPath = join(this.directory, 'devnet.json');
     const deadlineMs = Date.now() + 120_000;
     while (!existsSync(manifestPath)) {
       if (child.exitCode !== null || Date.now() > deadlineMs) throw new Error(`the devnet did not start:\n${log}`);
@@ -56,7 +63,7 @@ export class Devnet {
   }
 
   async stop(): Promise<void> {
-    if (this.process?.kill('SIGTERM')) await once(this.process, 'exit');
+    await this.stopProcess();
     rmSync(this.temporaryDirectory, { recursive: true });
   }
 
@@ -73,5 +80,9 @@ export class Devnet {
   openClient(options: Partial<ClientOptions> = {}): Promise<LightClient> {
     const listUrls = (nodes: DevnetNode[]) => nodes.map(({ api_url }) => api_url);
     return LightClient.open({ genesisHash: this.genesisHash, producerUrls: listUrls(this.producers), checkerUrls: listUrls(this.checkers), storage: new MemoryStorage(), ...options });
+  }
+
+  private async stopProcess(): Promise<void> {
+    if (this.process?.kill('SIGTERM')) await once(this.process, 'exit');
   }
 }
