@@ -104,13 +104,8 @@ func (p *pool) newEntry() *poolEntry {
 	if base.previous != nil {
 		getBaseKeys = p.cache.entries[p.cache.findEntry(base)].getKeys
 	}
-	getKeys := sync.OnceValue(func() []byte {
-		keys := getBaseKeys()
-		for _, record := range slices.Backward(records) {
-			keys = changeKeys(keys, record)
-		}
-		return keys
-	})
+	slices.Reverse(records)
+	getKeys := sync.OnceValue(func() []byte { return replayRecords(getBaseKeys(), records) })
 	return &poolEntry{pool: p, getKeys: getKeys, getRegistry: sync.OnceValue(func() *bls.Registry {
 		registry, err := bls.ParseRegistry(getKeys())
 		if err != nil {
@@ -120,19 +115,38 @@ func (p *pool) newEntry() *poolEntry {
 	})}
 }
 
-// changeKeys returns the concatenated keys of the record's pool, from those of the previous one.
-func changeKeys(previous []byte, record *EpochRecord) []byte {
+// replayRecords returns the concatenated keys of the last record's pool, from those before the first record.
+// It moves pointers, and copies the keys once.
+func replayRecords(baseKeys []byte, records []*EpochRecord) []byte {
+	if len(records) == 0 {
+		return baseKeys
+	}
+	var keys, spare []*BLSKey
+	for key := range slices.Chunk(baseKeys, bls.PublicKeySize) {
+		keys = append(keys, (*BLSKey)(key))
+	}
+	for _, record := range records {
+		keys, spare = appendChangedKeys(spare[:0], keys, record), keys
+	}
+	concatenated := make([]byte, 0, len(keys)*bls.PublicKeySize)
+	for _, key := range keys {
+		concatenated = append(concatenated, key[:]...)
+	}
+	return concatenated
+}
+
+// appendChangedKeys appends the record's pool to the empty slice keys.
+func appendChangedKeys(keys, previous []*BLSKey, record *EpochRecord) []*BLSKey {
 	removed, added := record.Removed, record.Added
-	size := len(previous) + (len(added)-len(removed))*bls.PublicKeySize
-	keys := make([]byte, 0, size)
+	size := len(previous) + len(added) - len(removed)
 	for previousIndex := uint32(0); len(keys) < size; {
 		switch {
-		case len(added) > 0 && int(added[0].Index)*bls.PublicKeySize == len(keys):
-			keys, added = append(keys, added[0].Key[:]...), added[1:]
+		case len(added) > 0 && int(added[0].Index) == len(keys):
+			keys, added = append(keys, &added[0].Key), added[1:]
 		case len(removed) > 0 && removed[0] == previousIndex:
 			previousIndex, removed = previousIndex+1, removed[1:]
 		default:
-			keys = append(keys, previous[previousIndex*bls.PublicKeySize:][:bls.PublicKeySize]...)
+			keys = append(keys, previous[previousIndex])
 			previousIndex++
 		}
 	}
