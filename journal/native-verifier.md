@@ -18,7 +18,7 @@ The targets under `node --jitless` are 20 ms, 60 ms and 100 ms.
 So a BLS module alone misses every target by 5 to 19 times. Reopening was base64 decoding and SHA-256 of 1.9 MB, which is why `OpenChain` takes the stored
 base64 text and JavaScript never sees the keys. Stored epochs take the same route.
 
-**The 20 ms target is met in two runs of three, and not by a process's first receipt (29 to 33 ms).** A profile of 120 receipts, half of them with 30% silent, gave per receipt:
+**The 20 ms target is marginal, and a process's first receipt (29 to 33 ms) misses it.** Three later runs of the same client gave medians of 17, 17 and 10. A profile of 120 receipts, half of them with 30% silent, gave per receipt:
 
 | Part | ms |
 |---|---|
@@ -34,6 +34,18 @@ A first start still encodes the genesis as base64 in JavaScript, which is most o
 The Hermes command cannot load a library. With the library's recorded answers replayed, the JavaScript that remains takes 6 to 11 ms a receipt there
 (8 to 15 with 30% silent), 1 to 4 ms to reopen, and 0.4 to 0.6 s at the first start. The library adds 6, 11 and 55 to 70 ms. That sum is an estimate:
 it omits React Native's bridge, and a phone's processor is slower.
+
+## With stored epochs
+
+Each epoch replaces 200 checkers. A script opened such a storage under `--jitless` and verified one certificate, three times each.
+
+| Epochs | Reopen, ms | First certificate, ms | The same, after the change below |
+|---|---|---|---|
+| 30 | 87 to 137 | 99 to 214 | 48 to 72 |
+| 365 | 433 to 567 | 362 to 429 | 63 to 97 |
+
+`protocol` rebuilt a pool by copying all 1.9 MB of keys for each record. It now replays pointers and copies once. **Reopening misses 100 ms from about 30 such epochs on,**
+since every record is decoded, hashed and checked again, at 1.2 ms each. A stored snapshot of the latest pool would remove that.
 
 ## The interface
 

@@ -21,6 +21,9 @@ Pages have 8 proofs. React Native's `fetch` cannot stream, so a page of 1 MB wou
 30 epochs that each replace 200 of 20,000 checkers, and a payment, download 966,139 bytes from the mock server. Base64 is a quarter of that. Certificates with 30% of the
 stake silent are about 800 bytes larger, which would bring it to the 1 MB target or just over. A binary response would restore the margin.
 
+On real processes, phones of both verifiers paid on a devnet of version 2, missed its migration and 31 epochs of 4 s, and then paid, also through an inclusion list.
+One of the four hosts was killed, but no epoch removed its checkers, so a changing pool has run only against the vectors and the mock chain.
+
 ## Storage
 
 Each record is one value, and a checksummed manifest holds the last hash, which covers the others through their links. Any damage discards them all, and they are downloaded again.
@@ -29,7 +32,7 @@ The manifest also holds each pool's key sum, as the genesis cache does. A pool i
 Losing the records must not return a phone to an old pool, whose keys may have leaked. So the epochs must lead to the stored latest block again before anything is verified.
 
 At full churn the records grow by 28 KB a day, or 10 MB a year, and `localStorage` holds 5. A full storage evicts them so that payments continue, and every start then
-downloads them again. **That is a stopgap.** The fix is to replace old records with a snapshot of one pool, and to fetch them only for old receipts. Start time with hundreds of epochs was not measured.
+downloads them again. **That is a stopgap.** The fix is to replace old records with a snapshot of one pool, and to fetch them only for old receipts. [Start time](native-verifier.md#with-stored-epochs) needs the same.
 
 ## Parameters
 
