@@ -4,7 +4,6 @@ package agreement
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -70,9 +69,7 @@ type Session struct {
 	// isAwaitingClocks reports that the last attempt to build lacked a timestamp.
 	isAwaitingClocks bool
 	decision         *ordering.Decide
-	// heldSends waits for maySend.
-	heldSends []func()
-	maySend   bool
+	outbox           outbox
 	// seal is the combined seal of sealedHash, or nil. isSealed is set by SetSealed.
 	seal       *protocol.Signature
 	sealedHash protocol.Hash
@@ -99,9 +96,12 @@ func NewSession(instance *instance.Instance, options *Options, dueDelay time.Dur
 		s.completeSeal()
 	})
 	s.DueUptime, s.dueTime, s.nextResend = s.Uptime+dueDelay, s.Loop.Elapsed()+dueDelay, s.Uptime+dueDelay+resendInterval
-	s.Loop.After(dueDelay, s.BuildIfReady)
+	s.Loop.After(dueDelay, func() {
+		s.reserveIfDue()
+		s.BuildIfReady()
+	})
 	config := ordering.Config{Schedule: s.Schedule, ProducerCount: len(s.Epoch.Producers), Self: s.GetOwnIndex(), Passive: true}
-	machine, actions := ordering.Start(config, options.Log.listMessages(s.ID))
+	machine, actions := ordering.Start(config, dropSupersededReservation(options.Log.listMessages(s.ID), config.Self))
 	s.machine = machine
 	s.executeActions(actions)
 	s.Blocks.LoadStored()
@@ -114,29 +114,6 @@ func (s *Session) Close() {
 	s.Blocks.Release()
 }
 
-// SetSyncedHeight takes the highest height whose outcome is durable. No signature leaves before that is within one
-// pipeline depth of this instance, so that heartbeats bound the heights at which a producer has signed.
-func (s *Session) SetSyncedHeight(height uint64) {
-	if s.maySend || height+s.Chain.GetDepth() < s.Height {
-		return
-	}
-	s.maySend = true
-	for _, send := range s.heldSends {
-		s.Loop.Guard(send)()
-	}
-}
-
-// sendAfterSync logs messages, and then runs send as soon as signatures may leave.
-func (s *Session) sendAfterSync(messages *wire.Ordering, send func()) {
-	s.options.Log.append(messages, s.Loop.Guard(func() {
-		if s.maySend {
-			send()
-		} else {
-			s.heldSends = append(s.heldSends, send)
-		}
-	}))
-}
-
 func (s *Session) newOrdering(messages ...ordering.Message) *wire.Ordering {
 	return &wire.Ordering{Height: s.Height, ParentHash: s.ID.ParentHash, Messages: encodeOrderingMessages(messages...), NextLeader: s.getLeadersNomination()}
 }
@@ -147,6 +124,7 @@ func (s *Session) IsVoting() bool { return !s.machine.IsPassive() }
 // Activate starts to vote.
 func (s *Session) Activate() {
 	s.executeActions(s.machine.Activate())
+	s.reserveIfDue()
 	s.releaseSealShare()
 }
 
@@ -214,7 +192,7 @@ func (s *Session) Tick() {
 
 // Resend repeats the durable messages that producers may lack.
 func (s *Session) Resend(producers ...wire.Peer) {
-	if messages := s.machine.GetResends(); len(messages) > 0 && s.maySend {
+	if messages := s.machine.GetResends(); len(messages) > 0 && s.outbox.isOpen {
 		s.Network.Send(s.newOrdering(messages...), producers...)
 	}
 	s.sealer.Resend(producers...)
@@ -271,37 +249,6 @@ func (s *Session) executeActions(actions []ordering.Action) {
 			s.Blocks.RequireDecided(action.Value)
 			s.releaseSealShare()
 		}
-	}
-}
-
-// signAndSend keeps the order that ordering.Send demands: disk, network, own machine. A precommit of round 0 takes
-// its seal share along: a quorum of those shares is a quorum of locks in the lowest round, which fixes the decision.
-// Shares of later rounds could be combined across rounds.
-func (s *Session) signAndSend(send ordering.Send) {
-	if send.Message.Step == ordering.Propose {
-		s.nominateNextLeader()
-	}
-	outgoing, hash := s.newOrdering(append(slices.Clone(send.Justification), send.Message)...), protocol.Hash(send.Message.Value)
-	own := outgoing.Messages[len(outgoing.Messages)-1:]
-	own[0].Signature = s.options.NodeKey.Sign(BuildOrderingMessage(s.Chain, s.ID, &own[0]))
-	hasShare := send.Message.Step == ordering.Precommit && send.Message.Round == 0 && hash != protocol.Hash{}
-	s.sendAfterSync(outgoing, func() {
-		if hasShare {
-			s.sealer.ReleaseShare(hash)
-		}
-		s.Network.Send(outgoing, s.Producers...)
-		s.executeActions(s.machine.Receive(decodeOrderingMessages(own)...))
-	})
-	if hasShare {
-		s.sealer.PrepareShare(hash)
-	}
-}
-
-// releaseSealShare sends this producer's share of the decided header once the decision is durable.
-func (s *Session) releaseSealShare() {
-	if s.decision != nil && s.IsVoting() && !s.sealer.IsReleased(s.decision.Value) {
-		s.sealer.PrepareShare(s.decision.Value)
-		s.sendAfterSync(s.newOrdering(s.decision.Commit...), func() { s.sealer.ReleaseShare(s.decision.Value) })
 	}
 }
 

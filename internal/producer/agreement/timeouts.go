@@ -20,9 +20,18 @@ const (
 // SuspectLeader skips the round of a suspected leader, usually long before the block is due. After one turn of
 // every producer only timeouts end a round, so that inconsistent suspicions cannot prevent a decision.
 func (s *Session) SuspectLeader() {
-	if int(s.GetRound()) < len(s.Epoch.Producers) && (s.options.Liveness.IsSuspected(s.GetLeader()) || s.timedOutLeaders>>s.machine.Leader()&1 == 1) {
+	if int(s.GetRound()) < len(s.Epoch.Producers) && s.isLeaderSuspected() {
 		s.executeActions(s.machine.SuspectLeader(s.GetRound()))
 	}
+}
+
+// isLeaderSuspected leaves a slow leader of round 0 to the nomination, which has weighed every producer's report. Voters that
+// each acted on their own measurement would split, and a split round takes two more timeouts than a round without a proposal.
+func (s *Session) isLeaderSuspected() bool {
+	if s.GetRound() == 0 {
+		return s.options.Liveness.IsAbsent(s.GetLeader())
+	}
+	return s.options.Liveness.IsSuspected(s.GetLeader()) || s.timedOutLeaders>>s.machine.Leader()&1 == 1
 }
 
 // startTimeout waits for the due time, the base duration, and an allowance for the block's size. The base duration

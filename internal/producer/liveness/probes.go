@@ -79,7 +79,7 @@ func (t *Table) computeResponseDelay(producer wire.Peer) time.Duration {
 
 // computePendingDelay returns the age of producer's oldest unanswered probe.
 func (t *Table) computePendingDelay(producer wire.Peer) time.Duration {
-	if t.isAbsent(producer) {
+	if t.IsAbsent(producer) {
 		return unknownDelay
 	}
 	for _, probe := range t.probes {
@@ -133,7 +133,7 @@ func (t *Table) Tick(allowance time.Duration, isVoting bool) {
 // GetLateProducers returns wire.Heartbeat.LateProducers.
 func (t *Table) GetLateProducers() (producers uint64) {
 	for index, producer := range t.GetCurrentEpoch().ProducerPeers {
-		if t.isAbsent(producer) || t.peers[producer].isLate {
+		if t.IsAbsent(producer) || t.peers[producer].isLate {
 			producers |= 1 << index
 		}
 	}

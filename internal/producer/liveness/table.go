@@ -102,12 +102,12 @@ func (t *Table) CountHeardWithin(maxAge time.Duration) int {
 
 // IsSuspected reports whether another producer is unlikely to propose in time.
 func (t *Table) IsSuspected(producer wire.Peer) bool {
-	return t.isAbsent(producer) || t.peers[producer].isLate || t.peers[producer].isOverdue
+	return t.IsAbsent(producer) || t.peers[producer].isLate || t.peers[producer].isOverdue
 }
 
-// isAbsent reports whether another producer is silent or does not vote. At the start, one that has not connected yet
+// IsAbsent reports whether another producer is silent or does not vote. At the start, one that has not connected yet
 // gets suspicionTimeout.
-func (t *Table) isAbsent(producer wire.Peer) bool {
+func (t *Table) IsAbsent(producer wire.Peer) bool {
 	if producer == t.Self || t.peers[producer].heartbeat == nil && t.Uptime <= suspicionTimeout {
 		return false
 	}

@@ -9,6 +9,8 @@ type Action interface{ isAction() }
 //  2. Append Justification and the signed Message to the write-ahead log as one record, and sync it.
 //  3. Broadcast Justification and Message.
 //  4. Pass the signed Message to Machine.Receive. It counts toward a quorum only from then on.
+//
+// For a Message without a Justification, it is enough that the log holds a later nil vote, which was not broadcast.
 type Send struct {
 	Message Message
 	// Justification is the prevote quorum behind a non-nil precommit or a repeated proposal. It must be

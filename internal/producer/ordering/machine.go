@@ -68,12 +68,6 @@ func Start(config Config, log []Message) (*Machine, []Action) {
 	if config.Self < 0 || config.Self >= config.ProducerCount {
 		panic(fmt.Sprintf("ordering: Self %d is not an index of %d producers", config.Self, config.ProducerCount))
 	}
-	// An own proposal must restore its position, even if the restart has lost the nomination behind it.
-	if slices.ContainsFunc(log, func(message Message) bool {
-		return message.Step == Propose && message.Round == 0 && message.Signer == config.Self
-	}) {
-		config.Schedule.FirstLeader = config.Self
-	}
 	quorumSize := protocol.Quorum(config.ProducerCount)
 	m := &Machine{
 		config:      config,

@@ -124,7 +124,6 @@ func TestSuspectedLeaderIsSkippedWithoutAnyTimeout(t *testing.T) {
 	d := startDriver(Config{ProducerCount: 4, Self: 1})
 	d.perform(d.machine.SuspectLeader(0))
 	d.receive(makeVotes(Prevote, 0, nilValue, 2, 3)...)
-	d.receive(makeVotes(Precommit, 0, nilValue, 2, 3)...)
 	if build, ok := findAction[Build](d.actions); !ok || build.Round != 1 {
 		t.Fatalf("actions %+v, expected Build for round 1", d.actions)
 	}
@@ -212,13 +211,4 @@ func TestSpamNeitherAdvancesTheRoundNorGrowsMemory(t *testing.T) {
 	if d.machine.IsUseful(Message{Step: Prevote, Value: valueB}) || !d.machine.IsUseful(Message{Step: Prevote, Signer: 2}) {
 		t.Fatal("IsUseful must refuse a spammer's conflicting vote and accept another signer's first vote")
 	}
-}
-
-func TestRestartKeepsAnOwnProposalWithoutItsNomination(t *testing.T) {
-	d := startDriver(Config{Schedule: Schedule{FirstLeader: 2}, ProducerCount: 4, Self: 2})
-	d.isValidationManual = true
-	d.perform(d.machine.ProposeValue(0, valueA))
-	d.config.Schedule, d.isValidationManual = Schedule{}, false
-	d.restart()
-	d.requireLastSent(t, Prevote, 0, valueA)
 }

@@ -20,6 +20,12 @@ func (m *Machine) applyRules() []Action {
 	m.tryPropose()
 	m.tryPrevote()
 	m.tryPrecommit()
+	// After a nil prevote quorum no value can be decided in the round. Leaving before the precommits saves a hop when a leader fails,
+	// but widens the producers' skew. The termination proof cannot afford that in every round.
+	if m.round == 0 && m.getRound(0).prevotes.hasQuorumFor(Value{}) {
+		m.enterRound(1)
+		return m.applyRules()
+	}
 	// Lines 34 and 47. A signer's later message stands in for its vote, which may have been lost or never
 	// cast. So the slowest correct producers advance on the others' latest messages alone.
 	if m.canSend(Precommit) && !m.canSend(Prevote) && m.countSignersAt(position{m.round, Prevote}) >= m.quorumSize {

@@ -19,6 +19,7 @@ func TestOrderingAndSealShareRules(t *testing.T) {
 		{"5 rounds", "", true, instanceModel{8, 2, 0, 5, roundZeroShare}},
 		{"5 rounds, 3 dishonest", "", true, instanceModel{8, 3, 0, 5, roundZeroShare}},
 		{"2 rounds, 1 lost log", "", false, instanceModel{8, 2, 1, 2, roundZeroShare}},
+		{"restarts after a reservation", "", false, instanceModel{4, 1, 3, 2, prevoteReserved}},
 		// These are limits, not mutations.
 		{"2 lost logs", doubleSeal, false, instanceModel{8, 2, 2, 1, roundZeroShare}},
 		{"4 producers, 1 lost log", doubleSeal, false, instanceModel{4, 1, 1, 1, roundZeroShare}},
@@ -30,6 +31,7 @@ func TestOrderingAndSealShareRules(t *testing.T) {
 		{"share in every round", revokedSeal, true, instanceModel{8, 2, 0, 4, shareInEveryRound}},
 		{"share with prevote", revokedSeal, false, instanceModel{8, 2, 0, 2, shareWithPrevote}},
 		{"share before sync", doubleSeal, false, instanceModel{8, 2, 0, 2, shareBeforeSync}},
+		{"prevote without a reservation", doubleSeal, false, instanceModel{4, 1, 3, 2, prevoteNotReserved}},
 		{"lock not restored", doubleSeal, false, instanceModel{8, 2, 0, 2, lockNotRestored}},
 		{"seal not forwarded", deadlock, false, instanceModel{8, 2, 0, 2, sealNotForwarded}},
 	})
@@ -45,6 +47,8 @@ const (
 	shareWithPrevote
 	shareBeforeSync    // the share leaves before its precommit is durable
 	lockNotRestored    // a restart with the log restores the position only
+	prevoteReserved    // the producers of lostLogCount keep their log, which has a nil precommit in place of their prevote of round 0
+	prevoteNotReserved // it has neither
 	firstShareOnly     // receivers keep one share per producer and instance
 	sealNotForwarded   // a producer that holds the seal leaves the instance and does not send the seal
 	abstainsForever    // a producer without its log never votes again in the instance
@@ -141,6 +145,13 @@ func (m instanceModel) emitSteps(state instanceState, emit stepFunc[instanceStat
 		}
 		switch {
 		case state.isHealed:
+		case m.variant == prevoteReserved || m.variant == prevoteNotReserved:
+			if restarted := producer; producer.position <= 1 {
+				if restarted.position = 0; m.variant == prevoteReserved {
+					restarted.position = 2
+				}
+				resetProducer(restarted, "p# restarts before its precommit of round 0", "")
+			}
 		case m.variant == lockNotRestored:
 			resetProducer(instanceProducer{position: producer.position}, "p# restarts without its lock", "")
 		case producer.mayLoseLog && m.variant == abstainsForever:

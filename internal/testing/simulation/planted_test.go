@@ -51,8 +51,11 @@ var plantedBugs = []plantedBug{
 		"poolSigners, err := certificate.Signers.Indexes(), error(nil)",
 	}}},
 	{"seal_share_with_every_precommit", []Promise{PromiseSingleSeal}, []patch{{
-		"internal/producer/agreement/session.go",
+		"internal/producer/agreement/outbox.go",
 		" && send.Message.Round == 0 &&", " &&",
+	}}},
+	{"first_round_is_not_reserved", []Promise{PromiseSingleSeal}, []patch{{
+		"internal/producer/agreement/outbox.go", "if s.outbox.reservationNumber == 0 {", "if false {",
 	}}},
 	{"list_released_when_author_equivocates", []Promise{PromiseInclusion}, []patch{{
 		"internal/checker/inclusion/member.go", "\tm.OnProposal(proposal)\n",
