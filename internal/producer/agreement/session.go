@@ -240,10 +240,6 @@ func (s *Session) executeActions(actions []ordering.Action) {
 			s.startTimeout(action)
 		case ordering.Decide:
 			s.decision = &action
-			// More rounds have failed than faulty leaders explain.
-			if int(action.Round) > s.Epoch.GetFaultLimit() {
-				s.options.Liveness.ResetTimeout()
-			}
 			s.Logger.Debug("header is decided", "height", s.Height, "round", action.Round)
 			s.MarkStage(api.StageOrdering)
 			s.Blocks.RequireDecided(action.Value)

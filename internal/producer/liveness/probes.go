@@ -90,30 +90,31 @@ func (t *Table) computePendingDelay(producer wire.Peer) time.Duration {
 	return 0
 }
 
-// findOutliers returns a bit for each handle in Producers whose known delay exceeds that of the fastest quorum by over margin.
-// So a slow network, or a stall of this producer, counts against nobody, nor does a delay that every quorum has.
-func (t *Table) findOutliers(getDelay func(wire.Peer) time.Duration, margin time.Duration) (positions uint64) {
-	delays := make([]time.Duration, len(t.Producers), len(t.Producers)+1)
-	for position, producer := range t.Producers {
-		delays[position] = getDelay(producer)
-	}
-	quorumDelay := slices.Sorted(slices.Values(append(delays, 0)))[t.GetCurrentEpoch().ProducerQuorum()-1]
-	for position, delay := range delays {
-		if delay != unknownDelay && delay > quorumDelay+margin {
-			positions |= 1 << position
-		}
-	}
-	return positions
+func (t *Table) getResponseDelay(producer wire.Peer) time.Duration {
+	return t.peers[producer].responseDelay
 }
 
-// Tick finds the producers that answer one timeout later than a quorum does. Only a producer's own answers count against it.
+// computeQuorumDelay returns the longest delay within the fastest quorum, which includes this producer.
+func (t *Table) computeQuorumDelay(getDelay func(wire.Peer) time.Duration) time.Duration {
+	delays := make([]time.Duration, 1, 1+len(t.Producers))
+	for _, producer := range t.Producers {
+		delays = append(delays, getDelay(producer))
+	}
+	slices.Sort(delays)
+	return delays[t.GetCurrentEpoch().ProducerQuorum()-1]
+}
+
+// Tick finds the producers that answer one timeout later than a quorum does. So a slow network, or a stall of this
+// producer, counts against nobody, nor does a delay that every quorum has.
 // allowance extends the timeout for large blocks. isVoting is wire.Heartbeat.IsVoting of this producer.
 func (t *Table) Tick(allowance time.Duration, isVoting bool) {
-	late := t.findOutliers(func(producer wire.Peer) time.Duration { return t.peers[producer].responseDelay }, t.timeout+allowance)
-	overdue := t.findOutliers(t.computePendingDelay, t.timeout+allowance)
-	for position, producer := range t.Producers {
+	t.updateTimeout()
+	maxResponseDelay := t.computeQuorumDelay(t.getResponseDelay) + t.timeout + allowance
+	maxPendingDelay := t.computeQuorumDelay(t.computePendingDelay) + t.timeout + allowance
+	for _, producer := range t.Producers {
 		peer := &t.peers[producer]
-		peer.isLate, peer.isOverdue = late>>position&1 == 1, overdue>>position&1 == 1
+		peer.isLate = peer.responseDelay != unknownDelay && peer.responseDelay > maxResponseDelay
+		peer.isOverdue = t.computePendingDelay(producer) > maxPendingDelay
 		// A producer that returns from an outage is measured afresh.
 		if peer.heartbeat == nil || !peer.heartbeat.IsVoting || peer.isDisconnected || t.Uptime-peer.lastHeard > probeWindow {
 			peer.absentTime = t.Loop.Elapsed()

@@ -11,9 +11,12 @@ import (
 // move. It is at least minTimeout, and 1/timeoutFactor block intervals.
 // It is also at least orderingPercent of the median time to a seal. When blocks follow each other without a pause, most
 // proposals arrive almost at once, and only that time shows how late a distant leader starts and how far it sends.
+// Medians follow a sudden rise of latency or load only after many heights, so it is at least responseFactor times the response
+// delay of the fastest quorum too.
 const (
 	orderingPercent = 150
 	timeoutFactor   = 4
+	responseFactor  = 2
 	sampleCount     = 15
 	minTimeout      = 50 * time.Millisecond
 )
@@ -58,18 +61,22 @@ func (t *Table) ObserveProposal(leader wire.Peer, delay time.Duration) (isLate b
 		peer.lateProposalDelay = delay
 	}
 	t.proposalDelays.addSample(delaySample{leader, delay}, epoch.GetFaultLimit())
-	measured := max(timeoutFactor*t.proposalDelays.getMedian(), t.sealDelays.getMedian()*orderingPercent/100)
-	t.timeout = min(max(measured, minTimeout, epoch.BlockInterval()/timeoutFactor), t.maxTimeout)
+	t.updateTimeout()
 	return isLate
+}
+
+// updateTimeout keeps the initial timeout until the first proposal.
+func (t *Table) updateTimeout() {
+	if len(t.proposalDelays) > 0 {
+		measured := max(timeoutFactor*t.proposalDelays.getMedian(), t.sealDelays.getMedian()*orderingPercent/100, responseFactor*t.computeQuorumDelay(t.getResponseDelay))
+		t.timeout = min(max(measured, minTimeout, t.GetCurrentEpoch().BlockInterval()/timeoutFactor), t.maxTimeout)
+	}
 }
 
 // ObserveSeal records the time from a block being due to its seal in the first round, which leader led.
 func (t *Table) ObserveSeal(leader wire.Peer, delay time.Duration) {
 	t.sealDelays.addSample(delaySample{leader, delay}, t.GetCurrentEpoch().GetFaultLimit())
 }
-
-// ResetTimeout discards the samples, as at the start. After a sudden rise of latency, their median would fail rounds for several heights.
-func (t *Table) ResetTimeout() { t.proposalDelays, t.sealDelays, t.timeout = nil, nil, t.maxTimeout }
 
 // GetTimeout returns the longest wait for the proposal of a small block.
 func (t *Table) GetTimeout() time.Duration { return t.timeout }
