@@ -21,7 +21,7 @@ A skip was not free either. It took a round of nil votes, and a later round need
 ## Argument
 
 **Safety.** No lock, quorum or signing rule mentions the leader. `instanceModel` lets every producer prevote any header in any round, which covers producers that disagree on
-the leader. A restart that loses a nomination still restores an own proposal from the log, so a correct producer signs no second one.
+the leader. A restart cannot cause a second proposal, because the log does not depend on the nomination.
 
 **Liveness.** Only round 0 follows a nomination. Later rounds rotate from the term's owner, which depends on the height alone, so Tendermint's termination proof holds from round 1.
 
@@ -34,9 +34,50 @@ and within one of f + 1 disjoint classes, so one of f + 1 consecutive terms has 
 **No split turn.** A nominator passes over an owner on 2f + 1 reports. At least f + 1 of those are honest and reach every voter, which remembers them for 1 s.
 
 **Timeouts.** A stable leader could have filled the window of 15 samples and raised its own timeout. Each leader now holds at most 15 / (2f + 1) of them.
+The timeout is also at least twice the response delay of the fastest quorum, which f producers cannot raise while the others run.
 
 `TestLeaderSchedule` in the model finds an undecided height if later rounds rotate from the nominee, and a captured leadership if one report, or none, takes a turn.
 The random runs of `internal/producer/ordering` give a quarter of all starts their own leader of round 0.
 
 **Limits.** A dishonest leader can delay each block of its term by just under a timeout. A proposal that takes over half of a timeout raises its reported delay until its next turn.
 A leader that nominates different successors to different voters costs one round, like a dead one. Nobody can tell it from a failed successor, so both are passed over until their next turn.
+
+## Results
+
+**Simulated time.** 8 producers at the four sites of `regional`, 50 ms blocks, 1 to 3 ms for each sync or job, 20 s after the fault. A stutter is 75 ms of every 250.
+The figures are the p50 / p99 / maximum in ms from a transfer's arrival at the leader to the first commit. One seed each.
+
+`go test ./internal/producer -run MeasureRegional -v -regional-duration 20s`
+
+| Fault | Rotation | Stable leader | With [fewer syncs](ordering-syncs.md) and the changes below |
+|---|---|---|---|
+| None | 95 / 121 / 124 | 94 / 120 / 124 | 91 / 117 / 121 |
+| A central producer stutters | 103 / 214 / 308 | 103 / 147 / 263 | 98 / 138 / 227 |
+| A remote producer stutters | 100 / 245 / 284 | 96 / 127 / 231 | 92 / 120 / 127 |
+| The leader is killed | 119 / 200 / 209 | 113 / 144 / 196 | 108 / 138 / 178 |
+| The leader is paused | 119 / 200 / 211 | 113 / 145 / 252 | 109 / 141 / 240 |
+| Both producers of its site are paused | 132 / 251 / 263 | 119 / 157 / 279 | 113 / 150 / 247 |
+
+The last column was measured with seal shares signed at the prevote, which was then reverted. With a paused leader the longest gap between blocks is 132 ms: one interval, one timeout and one hop.
+The maximum is no better than before in the last two rows, because the fault now always hits a producer that is about to lead.
+
+**Real processes.** The layout of `experiments/full-size/run-local regional 50ms 5000` with loads of 15 s, on 32 AMD EPYC cores that were 85% busy. c6f1c7b alternated with the first commit of this design.
+The hypervisor took 23 to 69 s of CPU time from the runs of c6f1c7b and 7 to 28 from the others, which flatters the change. No transfer was refused or answered wrongly.
+
+| Three runs, ms | Rotation | Stable leader |
+|---|---|---|
+| Receipt p50 / p99 | 282 / 672, 232 / 322, 227 / 315 | 210 / 291, 224 / 313, 245 / 352 |
+| With `slow4:30`: receipt p50 / p99 | 369 / 675, 349 / 517, 302 / 466 | 280 / 428, 276 / 423, 284 / 433 |
+| With `slow4:30`: finality p99 | 300, 239, 216 | 171, 173, 180 |
+| With `slow4:30`: longest gap between timestamps | 327, 158, 180 | 124, 122, 119 |
+
+**Wrong guess: a central leader shortens the median.** It does not on `regional`. A quorum of 6 needs three sites wherever the proposal starts, so the first seal is 24 ms of propagation from the best leader and 26 from the worst.
+The gain is in the tail under faults. The receipt p99 with the slow producer still misses its target of 300. Its finality p99 is within 30 ms of that without a fault, so the rest is outside ordering. The slow producer is also a home and admits transfers; that was not measured.
+
+## Later changes
+
+- **Only absence skips round 0.** Voters that each skipped a leader by their own measurement split the round, which then needs two more timeouts. Slow leaders are left to the nomination.
+- **A nil prevote quorum ends round 0**, which saves a hop and a sync after a failed leader. In every round it would widen the skew between producers from a third of a timeout to two thirds, and the next leader's lock timeout takes the rest.
+- **The timeout follows the probes.** When every link went from 2 to 300 ms, rotation lost three rounds at one height, and this design at first four at two heights, which failed a test.
+  With twice the quorum's response delay as a lower bound it loses none. That replaced the reset of all samples after many failed rounds.
+- Probes at a random spacing missed a lag of 150 ms in half of the phases of a 1 s block. With blocks over 100 ms, every heartbeat to all producers is now a probe.

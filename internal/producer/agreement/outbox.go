@@ -121,8 +121,7 @@ func (s *Session) signAndSend(send ordering.Send) {
 		s.Network.Send(outgoing, s.Producers...)
 		s.executeActions(s.machine.Receive(decodeOrderingMessages(outgoing.Messages[len(outgoing.Messages)-1:])...))
 	})
-	// The share is signed while the prevotes travel. Only its release depends on the precommit.
-	if send.Message.Step != ordering.Propose && hash != (protocol.Hash{}) {
+	if hasShare {
 		s.sealer.PrepareShare(hash)
 	}
 }

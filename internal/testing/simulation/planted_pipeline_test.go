@@ -15,7 +15,7 @@ var version2Bugs = []plantedBug{
 		if parent != nil && t.Chain.CheckSuccession(`,
 	}}},
 	{"seal_share_before_log_sync", []Promise{PromiseSingleSeal}, []patch{{
-		"internal/producer/agreement/session.go", "s.sealer.PrepareShare(hash)", "s.sealer.ReleaseShare(hash)",
+		"internal/producer/agreement/outbox.go", "s.sealer.PrepareShare(hash)", "s.sealer.ReleaseShare(hash)",
 	}}},
 	{"log_keeps_latest_height", []Promise{PromiseProgress}, []patch{{
 		"internal/producer/agreement/log.go", "l.Release(record.FirstHeight)", "l.Release(record.Height)",
