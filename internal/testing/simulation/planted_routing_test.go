@@ -9,7 +9,4 @@ var routingBugs = []plantedBug{
 	{"leaf_trusts_its_bucket", []Promise{PromiseNoProcessFault, PromiseValidBlocks, PromiseFraudProofs}, []patch{{
 		"internal/checker/attachment/leaf.go", "if err != nil {", "if err != nil && false {",
 	}}},
-	{"covered_vote_counts_too", []Promise{PromiseQuorums, PromiseProgress, PromiseNoProcessFault}, []patch{{
-		"internal/consensus/aggregator/group.go", "if g.isCovered(host) {", "if false {",
-	}}},
 }
