@@ -47,6 +47,20 @@ Single runs on 16 shared cores of an AMD EPYC. The scenario kills and wipes prod
 The second run paid 4,096 payouts at a boundary, and executed 404,311 transfers without losing one.
 `censor`, `restart-all`, `empty-disk` and `old-disk` also pass with `--epoch-duration 4s`.
 
-The simulation with `-epoch-duration 4s` passed 449 runs at depth 2, 299 at depth 1 and 100 with leaves. Seeds catch ten planted boundary bugs, the slowest at seed 109, and scripted tests four more.
+The simulation with `-epoch-duration 4s` passed 699 runs at depth 2, 299 at depth 1 and 100 with leaves. Seeds catch ten planted boundary bugs, the slowest at seed 109, and scripted tests four more.
 
-Not measured: a boundary on separate machines, and the start of a node with thousands of epochs. Each appended epoch copies the list of epochs, so that cost is quadratic.
+### Many epochs
+
+Each epoch retains the chain that it extended, and each chain had its own copy of the list of epochs. That took quadratic memory, and 10,000 epochs of 20 s pass in 56 hours.
+The first extension of a chain now appends in place. `epochstore.Open` on a database in memory, with 2,000 checkers, 8 producers and unchanged pools, one run each:
+
+| Epochs | With a copy for each | Shared |
+|---|---|---|
+| 365 | 9 ms, 2.7 MiB | 7 ms, 1.6 MiB |
+| 3,650 | 166 ms, 90 MiB | 65 ms, 16 MiB |
+| 10,000 | 707 ms, 565 MiB | 167 ms, 44 MiB |
+
+Two linear costs remain, by calculation. An epoch that a node gains while it runs keeps its payouts until the node restarts: up to 160 KiB, so 57 MiB a year with daily epochs, but 675 MiB a day with epochs of 20 s.
+Every epoch also has 4 bytes for each host.
+
+Not measured: a boundary on separate machines.

@@ -15,6 +15,8 @@ type Chain struct {
 	ID Hash
 	// epochs ascends by FirstNumber, which starts at 0.
 	epochs []*Epoch
+	// usedLength is shared by the chains whose epochs have one backing array, and is the length of the longest.
+	usedLength *atomic.Int64
 	// wrapScheme is applied to the scheme of each added epoch. It may be nil.
 	wrapScheme func(Scheme) Scheme
 	// snapshot is set in place of epochs and wrapScheme in a live chain.
@@ -70,7 +72,12 @@ func (c *Chain) appendEpoch(epoch Epoch) {
 		end += host.CheckerCount
 		epoch.checkerEnds[index] = end
 	}
-	c.epochs = append(slices.Clip(c.epochs), &epoch)
+	// Each epoch retains its chain, so a copy of epochs for each would take quadratic memory. Only the first extension appends in place.
+	if length := int64(len(c.epochs)); length == 0 || !c.usedLength.CompareAndSwap(length, length+1) {
+		c.epochs, c.usedLength = slices.Clip(c.epochs), new(atomic.Int64)
+		c.usedLength.Store(length + 1)
+	}
+	c.epochs = append(c.epochs, &epoch)
 }
 
 // GetEpoch returns the epoch of the block with number.
@@ -102,7 +109,7 @@ func (c *Chain) GetLatestEpoch() *Epoch {
 }
 
 // ListEpochs returns the epochs by index. The caller must not modify the result.
-func (c *Chain) ListEpochs() []*Epoch { return c.GetSnapshot().epochs }
+func (c *Chain) ListEpochs() []*Epoch { return slices.Clip(c.GetSnapshot().epochs) }
 
 // GetDepth returns the pipeline depth, which no epoch changes.
 func (c *Chain) GetDepth() uint64 { return c.Spec.GetDepth() }

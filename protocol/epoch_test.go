@@ -45,3 +45,28 @@ func TestValuesVerifyOnlyWithTheKeysOfTheirEpoch(t *testing.T) {
 		parent = networks[expectedIndex].BuildBlock(parent)
 	}
 }
+
+func TestExtendedChainsShareTheirEpochsWithoutOverwritingThem(t *testing.T) {
+	chain, _ := testchain.NewTwoEpochs(secondEpochFirstNumber)
+	extendChain := func(distance uint64) *protocol.Chain {
+		next := *chain.GetLatestEpoch()
+		next.FirstNumber += distance
+		extended, err := chain.WithEpoch(next)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return extended
+	}
+	const epochCount, maxArrayCount = 200, 10
+	arrays := map[**protocol.Epoch]bool{}
+	for range epochCount {
+		first, second := extendChain(1), extendChain(2)
+		if number := chain.GetLatestEpoch().FirstNumber; first.GetLatestEpoch().FirstNumber != number+1 || second.GetLatestEpoch().FirstNumber != number+2 {
+			t.Fatalf("two extensions of epoch %d overwrote each other", chain.GetLatestEpoch().Index)
+		}
+		chain, arrays[&first.ListEpochs()[0]] = first, true
+	}
+	if len(arrays) > maxArrayCount {
+		t.Errorf("%d chains have %d arrays of epochs, expected at most %d", epochCount, len(arrays), maxArrayCount)
+	}
+}
