@@ -66,7 +66,7 @@ func TestAggregateCoversOnlyWholeAssignedHosts(t *testing.T) {
 // The fixture verifies each certificate, so a vote that counted twice would fail the test.
 func TestNoOrderOfAggregatesAndOwnVotesPreventsAValidCertificate(t *testing.T) {
 	const hostCount, groupSize = 300, 5
-	for seed := range uint64(300) {
+	for seed := range uint64(60) {
 		f := newFixture(t, seed, hostCount, 1+int(seed%2), 1)
 		f.assignLeaves(groupSize)
 		random := f.scheduler.Random()

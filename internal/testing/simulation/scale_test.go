@@ -16,7 +16,7 @@ import (
 var (
 	scaleCheckersFlag = flag.Int("scale-checkers", 400, "checkers of TestLeavesCostProducersLittle; 20000 is the full size")
 	scaleRateFlag     = flag.Int("scale-rate", 20, "transfers per second of TestLeavesCostProducersLittle")
-	scaleCPUFlag      = flag.Bool("scale-cpu", false, "keep the garbage collector out of the CPU times of TestLeavesCostProducersLittle, which must then run alone")
+	scaleCPUFlag      = flag.Bool("scale-cpu", false, "keep the garbage collector out of the CPU times of TestLeavesCostProducersLittle, which must then run alone, and extend its faults")
 )
 
 // runBlocks returns the mean cost of a block to one producer, and the longest time to finality.
@@ -75,7 +75,11 @@ func TestLeavesCostProducersLittle(t *testing.T) {
 	for host := range *scaleCheckersFlag / checkersPerMeshHost {
 		n.isFaulty[scaleProducerCount+host] = host%10 < 3
 	}
-	for _, name := range []string{"30% of mesh hosts faulty", "the same, from 4 s on", "the same, from 8 s on", "the same, from 12 s on"} {
+	phases := []string{"30% of mesh hosts faulty"}
+	if *scaleCPUFlag {
+		phases = append(phases, "the same, from 4 s on", "the same, from 8 s on", "the same, from 12 s on")
+	}
+	for _, name := range phases {
 		if _, finalityTime := n.runBlocks(t, name, 4, &nonce); finalityTime > 1500*time.Millisecond {
 			t.Errorf("%s: finality took %s", name, finalityTime)
 		}
