@@ -186,21 +186,37 @@ func (f hookedFile) Sync() error {
 }
 
 func TestWriteDuringACompactionOverridesTheCopiedValue(t *testing.T) {
-	f := newSparseFixture(t)
-	f.open()
+	f := newFixture(t, 1)
 	defer f.Close()
+	f.writeNumberedKeys(30)
+	f.check(f.write(storage.Entry{Key: getNumberedKey(3), End: getNumberedKey(30)}))
 	writeCount := 0
 	f.files = &hookedFileSystem{FileSystem: f.segmentDisk, onWrite: func(string) {
 		writeCount++
-		f.check(f.write(storage.Entry{Key: []byte("00"), End: []byte("20")}))
-		for number := 20; number < 40; number++ {
-			f.check(f.write(storage.Entry{Key: fmt.Append(nil, number), Value: f.newValue(10)}))
-		}
+		f.check(f.write(storage.Entry{Key: getNumberedKey(0)}, storage.Entry{Key: getNumberedKey(1), Value: f.newValue(10)}))
 	}}
 	if f.check(f.compact()); writeCount == 0 {
 		t.Fatal("no compaction has run")
 	}
 	f.requireLatestVersion()
+}
+
+func TestCompactionKeepsTheDeletionsOfKeysInOlderSegments(t *testing.T) {
+	f := newFixture(t, 1)
+	f.check(f.write(storage.Entry{Key: []byte("a"), Value: []byte{1}}, storage.Entry{Key: []byte("b"), Value: []byte{1}}, storage.Entry{Key: []byte("live"), Value: f.newValue(3000)}))
+	f.check(f.write(storage.Entry{Key: []byte("a")}, storage.Entry{Key: []byte("b"), End: []byte("c")}))
+	oldestName, deletingName := f.listSegmentNames()[0], f.log.getActive().getName()
+	for range 30 {
+		f.check(f.write(storage.Entry{Key: []byte("replaced"), Value: f.newValue(200)}))
+	}
+	f.check(errors.Join(f.compact(), f.Close()))
+	if names := f.listSegmentNames(); names[0] != oldestName || slices.Contains(names, deletingName) {
+		t.Fatalf("the files are %q, expected %s and not %s", names, oldestName, deletingName)
+	}
+	f.removeIndex()
+	f.open()
+	f.requireLatestVersion()
+	f.check(f.Close())
 }
 
 func TestSyncedWriteSyncsOneFileOnce(t *testing.T) {
