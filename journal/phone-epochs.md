@@ -37,7 +37,7 @@ downloads them again. **That is a stopgap.** The fix is to replace old records w
 ## Parameters
 
 `client.chain.parameters` are those of the block after the latest, with the higher `min_fee` if a known epoch has not begun. Taking the latest known epoch's would let a page of
-proofs lower the fee up to an hour early. A payment whose own read brings the epoch gets the new fee before it is signed. A named fee below an outdated `min_fee` is still refused until any read succeeds.
+proofs lower the fee up to an hour early. A payment whose own read brings the epoch gets the new fee before it is signed. A named fee below the known `min_fee` is refused only after an attempt to read the account.
 
 ## A wrong guess
 

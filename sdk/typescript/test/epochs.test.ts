@@ -203,6 +203,15 @@ test('a wallet pays the min_fee and uses the interval of an epoch that it learns
   assert.equal((await second.send(REQUEST)).transfer?.fee, 50n);
 });
 
+test('a named fee is compared with the min_fee of the latest epoch, not with an outdated one', async () => {
+  const network = createNetwork(1, { minFee: 5n });
+  network.addEpoch({ parameters: { minFee: 2n } });
+  network.addBlock();
+  const wallet = new Wallet(await network.openClient(), getTestSigner(0));
+  assert.equal((await wallet.send({ ...REQUEST, fee: 2n })).state, 'final');
+  await assert.rejects(wallet.send({ ...REQUEST, idempotencyKey: 'other', fee: 1n }), { code: 'invalid_argument', message: /less than min_fee 2/ });
+});
+
 test('a list of an epoch that no block has shown yet is verified with the proofs of its checker', async () => {
   const network = createNetwork(1);
   const client = await network.openClient();

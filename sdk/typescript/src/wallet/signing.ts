@@ -113,6 +113,8 @@ export class PaymentSigner {
     const { client, waiting } = this.options;
     let unsigned = await this.selectUnsigned(payments);
     if (unsigned.length === 0) return;
+    // An epoch that the client lacks may have lowered `min_fee`.
+    if (unsigned.some(({ fee, isFeeNamed }) => isFeeNamed && fee < client.chain.parameters.minFee)) await this.waitForAccount(signal);
     const { minFee } = client.chain.parameters;
     this.checkTerms(unsigned);
     const needsBalance = unsigned.some((terms) => hasUnconfirmedFee(client.chain, terms));
