@@ -1,12 +1,6 @@
 package main
 
-import (
-	"fmt"
-	"slices"
-	"strings"
-)
-
-const bech32Alphabet = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
+import "slices"
 
 // encodeAddress returns the bech32m form (BIP-350) of address, with the human-readable part "bkt".
 func encodeAddress(address Hash) string {
@@ -26,23 +20,7 @@ func encodeAddress(address Hash) string {
 		groups = append(groups, byte((checksum^0x2bc830a3)>>(25-5*index)&31))
 	}
 	for index, value := range groups {
-		groups[index] = bech32Alphabet[value]
+		groups[index] = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"[value]
 	}
 	return "bkt1" + string(groups)
-}
-
-// Address is an address whose text form is that of encodeAddress.
-type Address Hash
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (a *Address) UnmarshalText(text []byte) error {
-	*a = Address{}
-	for index := 0; index < 8*len(a) && len("bkt1")+index/5 < len(text); index++ {
-		group := byte(strings.IndexByte(bech32Alphabet, text[len("bkt1")+index/5]))
-		a[index/8] |= group >> (4 - index%5) & 1 << (7 - index%8)
-	}
-	if encodeAddress(Hash(*a)) != string(text) {
-		return fmt.Errorf("%q is not a bech32m address", text)
-	}
-	return nil
 }

@@ -16,12 +16,12 @@ var treasuryKey = hashTagged(tagTreasury)
 
 // epochSettings are the values of a configuration besides the genesis keys and parameters.
 type epochSettings struct {
-	EpochDurationMS  uint64    `json:"epoch_duration_ms"`
-	UnbondingEpochs  uint64    `json:"unbonding_epochs"`
-	BondAmount       uint64    `json:"bond_amount,string"`
-	ProducerShare    uint64    `json:"producer_share"`
-	MinCommitteeSize uint64    `json:"min_committee_size"`
-	PayoutAddresses  []Address `json:"payout_addresses"`
+	EpochDurationMS  uint64 `json:"epoch_duration_ms"`
+	UnbondingEpochs  uint64 `json:"unbonding_epochs"`
+	BondAmount       uint64 `json:"bond_amount,string"`
+	ProducerShare    uint64 `json:"producer_share"`
+	MinCommitteeSize uint64 `json:"min_committee_size"`
+	PayoutAddresses  []Hash `json:"payout_addresses"`
 }
 
 func (n *network) encodeConfiguration(settings *epochSettings) ([]byte, error) {
@@ -49,10 +49,10 @@ func (n *network) encodeConfiguration(settings *epochSettings) ([]byte, error) {
 func readConfiguration(d *decoder) *epochSettings {
 	settings := &epochSettings{}
 	d.readFixed(1 + 8 + 8*4 + 8 + publicKeySize)
-	settings.PayoutAddresses = readList(d, 64, func(d *decoder) Address {
+	settings.PayoutAddresses = readList(d, 64, func(d *decoder) Hash {
 		d.readBytes(64)
 		d.readFixed(32 + publicKeySize)
-		return Address(d.readHash())
+		return d.readHash()
 	})
 	settings.EpochDurationMS, settings.UnbondingEpochs, settings.BondAmount, settings.ProducerShare, settings.MinCommitteeSize = d.readU64(), d.readU64(), d.readU64(), d.readU64(), d.readU64()
 	return settings

@@ -59,3 +59,10 @@ func TestPayoutsAreValidOnlyAsTheirEpochRequires(t *testing.T) {
 		}
 	}
 }
+
+func TestSettingsOfAGenesisFileDecode(t *testing.T) {
+	var settings epochSettings
+	if err := json.Unmarshal([]byte(`{"bond_amount": "7", "payout_addresses": ["`+Hash{1}.String()+`"]}`), &settings); err != nil || settings.BondAmount != 7 || settings.PayoutAddresses[0] != (Hash{1}) {
+		t.Errorf("the settings are %+v with error %v", settings, err)
+	}
+}
