@@ -54,4 +54,4 @@ The specification put the predecessor's bond table into the `Spec`. At 20,000 bo
 ## Checks
 
 The auditor, the simulation's observer and `releasecheck` each execute version 3 with their own code. Six wrong money rules in the observer each give a violation within 40 seeds.
-The simulation does not run a migration. Its rules are in the model, and real processes run it on every release's data.
+The simulation does not run a migration. Its rules are in the model, and real processes run it on every release's data and in the scenario `migration`. That paused the chain for 1.5 and 1.7 s in two runs, with 9 nodes on 16 shared cores.
