@@ -45,7 +45,8 @@ Single runs on 16 shared cores of an AMD EPYC. The scenario kills and wipes prod
 | `--epoch-duration 20s --block-interval 1s --producers 8 --hosts 10 --checkers 20000 --buckets 100 --rate 3000 --scenario-timeout 6m` | 7 | 1,099 ms | 1,186 ms | 2,000 ms | 6.5 s |
 
 The second run paid 4,096 payouts at a boundary, and executed 404,311 transfers without losing one.
-`censor`, `restart-all`, `empty-disk` and `old-disk` also pass with `--epoch-duration 4s`.
+Both rows are from development copies. A repeat of the second at commit 8884d910 gave 1,099 ms at a boundary, 1,095 ms elsewhere, and 7.5 s for wiped nodes.
+`censor`, `invalid-bucket`, `restart-all`, `empty-disk` and `old-disk` also pass with `--epoch-duration 4s` and a block interval of at most 250 ms.
 
 The simulation with `-epoch-duration 4s` passed 699 runs at depth 2, 299 at depth 1 and 100 with leaves. Seeds catch ten planted boundary bugs, the slowest at seed 109, and scripted tests four more.
 
