@@ -16,6 +16,8 @@ const (
 	// targetShardSize bounds a shard, as far as the committee has relays. A relay forwards only complete shards.
 	// With its headers, a shard is one write, and one packet before the kernel's segmentation at 64 KB.
 	targetShardSize = 56 << 10
+	// A bucket up to maxWholeSize never gives up copies to have a relay for each shard, which would add a hop.
+	maxWholeSize = 4 * targetShardSize
 	// If all relays of a group fail, every host pulls the bucket from a producer. So a group above maxWholeGroupSize
 	// has a relay for each hostsPerRelay hosts, from two up to sufficientRelayCount.
 	maxWholeGroupSize, hostsPerRelay, sufficientRelayCount = 8, 12, 6
@@ -65,7 +67,10 @@ func countCopies(blockSize, budget int) int { return max((budget+blockSize/2)/ma
 // and then the fewest shards with which no relay exceeds its share. A group has a relay for each shard.
 func (t topology) chooseLayout(size, blockSize, budget int) layout {
 	shardCount := max(divideRoundingUp(size, targetShardSize), 1)
-	copyCount := max(min(countCopies(blockSize, budget), t.committeeSize/shardCount), 1)
+	copyCount := min(countCopies(blockSize, budget), t.committeeSize)
+	if size > maxWholeSize {
+		copyCount = max(min(copyCount, t.committeeSize/shardCount), 1)
+	}
 	uploadSize := size * (t.committeeSize - copyCount) / copyCount
 	shardCount = max(shardCount, divideRoundingUp(uploadSize, t.getShareSize(blockSize)))
 	if groupSize := t.committeeSize / copyCount; groupSize > maxWholeGroupSize {

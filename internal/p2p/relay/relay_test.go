@@ -77,6 +77,7 @@ func TestLayoutFollowsTheBlockSize(t *testing.T) {
 		expected                layout
 	}{
 		{small, 30_000, 150_000, shortBudget, layout{18, 1}},
+		{small, 100_000, 400_000, shortBudget, layout{18, 1}},
 		{full, 30_000, 500_000, shortBudget, layout{30, 1}},
 		{full, 45_000, 4_500_000, longBudget, layout{10, 2}},
 		{full, 600_000, 60_000_000, longBudget, layout{1, 11}},
