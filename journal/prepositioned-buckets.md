@@ -75,10 +75,21 @@ The table in `docs/performance.md` also reflects the cheaper transfer. With it, 
 | `tunnel-lan-80000` with shards just over one packet | 877 |
 | The worst of 16 blocks of `tunnel-regional-20000`, once hosts probe their producers in random phases | 131 before, 55 after |
 
-**The cost** is paid by slow links of their own, because fewer relays carry more: 34 to 50 ms above, 512 to 578 for 990 hosts of 20 Mbit/s, and 382 to 441 for 100 of them.
-`100-hosts-30ms` went from 7 to 10 ms. The block in which 30% of the hosts pause took 172 in place of 266 on `lan`, but 282 in place of 255 across regions.
+**The cost** is paid by slow links of their own, because fewer relays carry more: 34 to 50 ms above, 512 to 578 for 990 hosts of 20 Mbit/s, and 382 to 422 for 100 of them.
+The block in which 30% of the hosts pause took 172 in place of 266 on `lan`, but 282 in place of 255 across regions.
 
 **200,000 transfers a second do not fit 8 hosts on one such tunnel**, if the model holds: each host moves about 21 MB in 380 packets a block, which is 1.3 s. The packets are already full, so that needs fewer hosts on a machine, or fewer bytes.
+
+## One machine
+
+Commit 733e8f2 alternated with these changes on 32 AMD EPYC cores, which waited 150 to 530 s for their hypervisor in each two-minute run. **The runs show no gain beyond their noise.** They precede the last row of "What failed", which they revealed.
+
+| Three runs, ms | Before | After |
+|---|---|---|
+| `run-local regional 50ms 5000`, receipt p50 / p99 | 298 / 667, 2,822 / 8,004, 222 / 469 | 349 / 778, 254 / 353, 298 / 486 |
+| The same, header to buckets, half of the hosts | 28, 14, 11 | 13, 14, 14 |
+| The same, 90% of them | 35, 23, 12 | 38, 39, 39 |
+| `bucketchain-chaos run faulty-checkers --rate 10000 --accounts 300000 --seed 1`, relay p50 / p99 | 184 / 371, 168 / 335, 177 / 372 | 180 / 491, 160 / 272, 162 / 292 |
 
 ## Control messages first
 
@@ -105,6 +116,7 @@ Frames of shards now reuse a buffer. `-bench HostRound/56000` took 22.4, 22.5 an
 | Early shards for 100 hosts with groups of two | Hosts received 1.37 times their bytes, and links of 20 Mbit/s took 585 ms |
 | The same sources in every block | With 128 transfers a bucket, some producers and their hosts never sent a shard, which the `crash` scenario noticed |
 | Shortening the first block's timer at its first sample | Hosts pulled without a fault |
+| A relay for each shard, also for a bucket of 128 transfers | 30 hosts got through relays what producers could afford to send directly. `100-hosts-30ms` went from 7.5 to 10.2 ms, and is back at 7.6. No run of real processes has followed |
 
 ## Not built
 
