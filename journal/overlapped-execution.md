@@ -75,5 +75,16 @@ Three alternating runs on a quiet machine of 32 AMD EPYC cores without AVX-512, 
 
 Small blocks lose nothing. The build is about 10 ms longer, probably because the other producers now use the shared memory bus at the same time.
 
+`scripts/benchmark 60000 20s` saturates all 32 cores, so it shows cost more than overlap. These alternating runs compare c6f1c7b with all changes up to the new backlog limit, among them the segment files and the relay's, so no gain is this change's alone.
+
+| | Before | After |
+|---|---|---|
+| Final per second | 37,002, 48,816, 44,191 | 48,257, 53,046, 53,195 |
+| Receipt p99, s | 28.5, 17.9, 16.9 | 14.6, 12.3, 11.2 |
+| From the build to the decision, ms | 426, 326, 353 | 245, 206, 177 |
+| Finality p50, ms | 1,585, 1,452, 1,599 | 1,327, 1,298, 1,245 |
+
+**Not measured:** full size, and real blocks of 200,000. By extrapolation from 70,000, such a block is decided about 470 ms after its timestamp on 8 cores.
+
 **What remains.** A body is stored under its header's hash, so its write now follows the execution that it used to overlap. That is probably most of the 60 ms; these runs still wrote each body twice.
 Writing the transfers when the selection is resolved would remove it. Execution has no serial part left: in a block of 109,000 on 6 busy cores, the sequential step took 4 ms of 127.

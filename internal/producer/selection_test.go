@@ -8,6 +8,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -146,5 +147,69 @@ func TestFloodOfSelectionsCausesOneFurtherExecutionInARound(t *testing.T) {
 		if policy.executionCount > 2 || floodCount < 200 {
 			t.Errorf("producer %d executed %d blocks after %d selections, expected at most 2 after at least 200", index, policy.executionCount, floodCount)
 		}
+	}
+}
+
+func TestSelectionOfAProducerThatDoesNotLeadIsNotExecuted(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	policies, sentCount := n.startCountingExecutions(), 0
+	// Only one other producer gets the leader's selection. The other two get a copy from that producer.
+	var relay *wire.Peer
+	dropMessages(n, func(sender, receiver wire.Peer, selection *wire.ProposalSelection) bool {
+		if relay == nil {
+			relay = &receiver
+		} else if sender != *relay {
+			sentCount++
+			n.nodes[*relay].endpoint.Send(selection, receiver)
+			return true
+		}
+		return false
+	})
+	dropMessages(n, func(_, _ wire.Peer, body *wire.ProposalBody) bool { return body.Header.TransactionCount > 0 })
+	n.submit(0, 10)
+	n.waitUntil(2*time.Second, "two copies", func() bool { return sentCount == 2 })
+	n.runFor(30 * time.Millisecond)
+	if executed := slices.DeleteFunc(policies, func(policy *countingPolicy) bool { return policy.executionCount == 0 }); len(executed) != 2 {
+		t.Errorf("%d producers executed the selection, expected the leader and one more", len(executed))
+	}
+}
+
+// omittingPolicy builds one block that has substitute in place of its listed transfers.
+type omittingPolicy struct {
+	proposal.HonestPolicy
+	substitute *mempool.Entry
+	hasOmitted bool
+}
+
+func (p *omittingPolicy) SelectTransfers(_ uint64, _ *protocol.Header, listed, _ []*mempool.Entry) []*mempool.Entry {
+	if len(listed) == 0 || p.hasOmitted {
+		return listed
+	}
+	p.hasOmitted = true
+	return []*mempool.Entry{p.substitute}
+}
+
+func (p *omittingPolicy) ExecuteBlock(input proposal.BlockInput) (*state.Execution, error) {
+	if input.IsOwn {
+		input.Listed = nil
+	}
+	return p.HonestPolicy.ExecuteBlock(input)
+}
+
+func TestSelectionThatHidesTheListedTransfersIsRejectedBeforeTheSeal(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	policy := &omittingPolicy{substitute: mempool.NewEntry(n.Chain.ID, n.newTransfer(3, 4, 1))}
+	for _, machine := range n.getProducers() {
+		machine.policy = policy
+	}
+	n.startAll()
+	replaceMessages(n, func(selection wire.ProposalSelection) []wire.Message {
+		selection.Listed = nil
+		return []wire.Message{&selection}
+	})
+	id, _ := n.list(n.newTransfer(0, 1, 5))
+	n.waitForReceipts(0, []protocol.Hash{id}, 10*time.Second)
+	if kinds := n.findFraudKinds(len(n.nodes)-1, wire.KindProposalFraud); !slices.Equal(kinds, []protocol.FraudKind{protocol.FraudListed}) {
+		t.Errorf("proofs against proposals have the kinds %v, expected %s", kinds, protocol.FraudListed)
 	}
 }
