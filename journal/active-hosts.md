@@ -20,7 +20,7 @@ No signing rule changes, and no mesh host need be honest.
 
 Progress needs what it did before, because every step ends in the routed path: a leaf after its timeout, and a producer after its second fallback. A failed aggregate releases the votes that it covered.
 
-`TestAggregationRules` searches 41,704 states with two dishonest active hosts, and five mutations each fail. The simulation's active hosts all mishandle up to 100% of their buckets and aggregates
+`TestAggregationRules` searches 21,344 states with two dishonest active hosts, and five mutations each fail. The simulation's active hosts all mishandle up to 100% of their buckets and aggregates
 in three seeds of five. 400 seeds with leaves passed, of which 200 had aggregates and 86 false ones. A leaf that skips the bucket check fails at seed 0.
 
 ## Decisions
