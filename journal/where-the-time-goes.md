@@ -191,3 +191,7 @@ The two releases alternated on one set of machines, newer first, with `regional`
 **It was mostly the machines, and the guess about the gateways' shedding was wrong.** On these, 0.3.0 missed its earlier 468 by far, and the newer commit was 100 to 170 ms faster at the median.
 The 2,593 comes from the first 3 s of the first load that these machines ever ran, with 16% of one producer's time stolen. Two heights then needed several rounds: all producers had validated a proposal,
 and a later, larger one was decided, of 10,000 and then 24,533 transfers. So a round's timeout amplifies a slow start. Two runs cannot say whether 0.3.0 does that less.
+
+## After overlapped execution, the stable leader, early buckets and segment files
+
+**Question.** What do these four gain at 995 hosts, on protocol version 3? The relay's model says that a machine's tunnel, which its hosts share, caps the rate at 120,000 to 150,000/s with 8 hosts a machine. Do five a machine carry more?
