@@ -1,9 +1,12 @@
 package protocol
 
-import "sort"
+import (
+	"sort"
+	"sync/atomic"
+)
 
 // Epoch is the pool, the producers and the parameters of a range of block numbers. A pool, host or producer index has
-// a meaning only within one epoch. An Epoch of a Chain is immutable and safe for concurrent use.
+// a meaning only within one epoch. An Epoch of a Chain is safe for concurrent use, and immutable except for ReleasePayouts.
 type Epoch struct {
 	Index uint64
 	// FirstNumber is 0 in the genesis epoch. The epoch ends before the next one's.
@@ -28,9 +31,8 @@ type Epoch struct {
 	checkerEnds []uint32
 	// pool is nil unless the chain was opened from a genesis.
 	pool *pool
-	// payouts is empty unless the epoch came from an EpochState.
-	payouts  Payouts
-	hasState bool
+	// payouts is nil unless the epoch came from an EpochState. Copies of the epoch share it.
+	payouts *atomic.Pointer[Payouts]
 	// firstState is set only in epoch 1. Later bond tables would take megabytes for each epoch of the chain's life.
 	firstState *EpochState
 	// migration and inheritedBonds are those of the Genesis from which epoch 1 came.
@@ -38,8 +40,23 @@ type Epoch struct {
 	inheritedBonds *BondTable
 }
 
-// HasState reports whether the epoch came from an EpochState, so that its payouts and CollectedDepositCount are known.
-func (e *Epoch) HasState() bool { return e.hasState }
+// HasState reports whether the epoch came from an EpochState, so that its CollectedDepositCount is known.
+func (e *Epoch) HasState() bool { return e.payouts != nil }
+
+// ReleasePayouts frees the payouts of an epoch whose first block is final. NewBlockContext then returns ErrUncommitted
+// for that block, as it does in an epoch without a state.
+func (e *Epoch) ReleasePayouts() {
+	if e.HasState() {
+		e.payouts.Store(new(Payouts))
+	}
+}
+
+func (e *Epoch) getPayouts() Payouts {
+	if !e.HasState() {
+		return nil
+	}
+	return *e.payouts.Load()
+}
 
 // GetChainID returns the ID of the epoch's chain.
 func (e *Epoch) GetChainID() Hash { return e.chain.ID }

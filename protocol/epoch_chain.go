@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"fmt"
+	"sync/atomic"
 )
 
 // ErrUnknownEpoch reports a header that names an epoch other than the latest known one, at a number that may belong to
@@ -48,13 +49,14 @@ func ApplyEpochState(chain *Chain, state *EpochState) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	if next.payouts = state.Payouts; len(next.Hosts) == 0 {
+	if len(next.Hosts) == 0 {
 		next.Hosts = state.Table.listHosts(chain.GetGenesisEpoch().Hosts)
 	}
 	if state.Record.Index == 1 {
 		next.firstState = state
 	}
-	next.CollectedDepositCount, next.hasState = state.Table.DepositCount, true
+	next.CollectedDepositCount, next.payouts = state.Table.DepositCount, new(atomic.Pointer[Payouts])
+	next.payouts.Store(new(state.Payouts))
 	// A node prepares an epoch in the background, so that the boundary does not wait for the keys to be parsed.
 	if state.Record.Index > 1 {
 		next.pool.load().getRegistry()
@@ -75,6 +77,8 @@ func (e *Epoch) applyRecord(record *EpochRecord) (*Epoch, error) {
 	if record.PreviousHash != e.getLinkHash() || record.Index != e.Index+1 {
 		return nil, newInvalidError("epoch %d with previous_hash %s does not follow epoch %d with hash %s", record.Index, record.PreviousHash, e.Index, e.getLinkHash())
 	}
+	// A pointer into an EpochState or an EpochProof would retain its bond table or certificate for the life of the chain.
+	record = new(*record)
 	configuration := cmp.Or(record.Configuration, e.Configuration)
 	if configuration == nil || e.pool == nil {
 		return nil, newInvalidError("epoch %d has no configuration, or the chain was not opened from a genesis", record.Index)

@@ -68,7 +68,7 @@ func newBlockContext(c *Chain, header, parent *Header, named *Certificate, lists
 // and then the transfers of lists. That epoch must have come from an EpochState.
 func (c *Chain) BuildListed(parent *Header, lists []ListProposal) []Transfer {
 	if epoch := c.GetChildEpoch(parent); parent.Number+1 == epoch.FirstNumber {
-		return c.joinListed(parent, epoch.payouts, lists)
+		return c.joinListed(parent, epoch.getPayouts(), lists)
 	}
 	return c.MergeLists(lists)
 }
@@ -109,7 +109,7 @@ func (b *BlockContext) setPayouts(provenPayouts *Payouts) error {
 	if provenPayouts != nil {
 		b.payouts = *provenPayouts
 	} else if isFirstBlock {
-		b.payouts = b.Epoch.payouts
+		b.payouts = b.Epoch.getPayouts()
 	}
 	if isFirstBlock && b.payouts.Hash() != b.Epoch.Record.PayoutsHash || !isFirstBlock && len(b.payouts) > 0 {
 		return fmt.Errorf("%w: payouts of number %d", ErrUncommitted, b.Parent.Number+1)

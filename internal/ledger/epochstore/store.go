@@ -162,6 +162,9 @@ func (s *Store) Append(proof *protocol.EpochProof, state *protocol.EpochState) e
 	}
 	s.advance(extended.Chain)
 	s.latest.Store(extended)
+	if index > storedStateCount {
+		extended.Chain.ListEpochs()[index-storedStateCount].ReleasePayouts()
+	}
 	return nil
 }
 
