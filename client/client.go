@@ -22,6 +22,9 @@ type Config struct {
 	// Predecessors are geneses of earlier chains that Store lacks: those between its chain and the pinned one, and
 	// those whose receipts are to be verified. Each is checked against the hash that its successor names.
 	Predecessors []*protocol.LightGenesis
+	// PredecessorEpochs maps the ID of an earlier chain to its encoded epoch proofs, in order. A store that has missed
+	// that chain's last epochs needs them, since no endpoint of a successor serves them. Each is verified and stored.
+	PredecessorEpochs map[protocol.Hash][][]byte
 	// Endpoints are API URLs of producers and checker hosts. Without hosts a censored transfer cannot be listed.
 	// Without any endpoint the client only verifies receipts.
 	Endpoints []string

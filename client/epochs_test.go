@@ -149,3 +149,31 @@ func TestClientTakesNoEpochOrBondFromALyingEndpoint(t *testing.T) {
 		t.Errorf("bond 0 has the balance %d, expected its reward in the table of epoch 4", bonds.Table.Bonds[0].Balance)
 	}
 }
+
+func TestStoreThatMissedEpochsMovesToASuccessorWithPredecessorEpochs(t *testing.T) {
+	f := newEpochFixture(t)
+	f.addPayment(0, 0)
+	f.requireSuccess(f.readLatestReceipt(f.openClient(f.serve(nil))))
+	receipt, successor := f.addPayment(2, 1), testchain.NewSuccessor(testchain.NewOptions(), f.GetHead())
+	store, err := client.OpenFileStore(f.directory)
+	f.requireSuccess(err)
+	openSuccessor := func(proofs ...[]byte) (*client.Client, error) {
+		return client.Open(t.Context(), client.Config{
+			GenesisHash: successor.Chain.ID, Genesis: successor.Genesis.Light(), Store: store, PredecessorEpochs: map[protocol.Hash][][]byte{f.Chain.ID: proofs},
+		})
+	}
+	if _, err := openSuccessor(); !errors.Is(err, protocol.ErrUnknownEpoch) {
+		t.Fatalf("Open without the proofs gives %v, expected ErrUnknownEpoch", err)
+	}
+	forged := *f.Proofs[3]
+	forged.Certificate.Signature = f.Proofs[2].Certificate.Signature
+	if _, err := openSuccessor(protocol.Encode(f.Proofs[2]), protocol.Encode(&forged)); !errors.Is(err, protocol.ErrInvalid) || !strings.Contains(err.Error(), "PredecessorEpochs") {
+		t.Fatalf("Open with a forged proof gives %v, expected ErrInvalid for PredecessorEpochs", err)
+	}
+	_, err = openSuccessor(protocol.Encode(f.Proofs[1]), protocol.Encode(f.Proofs[2]), protocol.Encode(f.Proofs[3]))
+	f.requireSuccess(err)
+	reopened, err := openSuccessor()
+	f.requireSuccess(err)
+	_, err = reopened.VerifyReceipt(receipt)
+	f.requireSuccess(err)
+}

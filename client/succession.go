@@ -74,7 +74,7 @@ func (c *Client) findReceiptChain(header *protocol.Header) (*protocol.Chain, err
 }
 
 // loadPredecessor caches a genesis from Config.Predecessors, so that later processes need not supply it.
-// The chain has the epochs that the store has.
+// The chain has the epochs of the store and of Config.PredecessorEpochs.
 func (c *Client) loadPredecessor(id protocol.Hash) (*protocol.LightGenesis, *protocol.Chain, error) {
 	genesis, chain, err := c.loadPredecessorGenesis(id)
 	if err != nil {
@@ -82,6 +82,11 @@ func (c *Client) loadPredecessor(id protocol.Hash) (*protocol.LightGenesis, *pro
 	}
 	epochs := newEpochSet(chain, c.config.Store)
 	epochs.loadStored()
+	for index, proof := range c.config.PredecessorEpochs[id] {
+		if err := epochs.addProof(proof); err != nil {
+			return nil, nil, fmt.Errorf("proof %d of chain %s in Config.PredecessorEpochs: %w", index, id, err)
+		}
+	}
 	return genesis, epochs.chain.GetSnapshot(), nil
 }
 
