@@ -61,7 +61,8 @@ The first extension of a chain now appends in place. `epochstore.Open` on a data
 | 3,650 | 166 ms, 90 MiB | 65 ms, 16 MiB |
 | 10,000 | 707 ms, 565 MiB | 167 ms, 44 MiB |
 
-Two linear costs remain, by calculation. An epoch that a node gains while it runs keeps its payouts until the node restarts: up to 160 KiB, so 57 MiB a year with daily epochs, but 675 MiB a day with epochs of 20 s.
-Every epoch also has 4 bytes for each host.
+That benchmark opened a store, which has only three states. A running node was thought to keep only each epoch's payouts, up to 160 KiB. A test with weak pointers showed that it kept each
+bond table too: `Epoch.Record` pointed into the `EpochState`, and an interior pointer retains the whole value. By calculation that was 4 MB an epoch with 20,000 checkers, or 17 GB a day with epochs of 20 s.
+An epoch now copies its record, and `epochstore` releases the payouts of an epoch when it deletes its state, which leaves the node as a restart would. Every epoch still has 4 bytes for each host.
 
 Not measured: a boundary on separate machines.
