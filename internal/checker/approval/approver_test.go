@@ -14,6 +14,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 // Handles 0 to 3 are producers.
@@ -33,6 +34,17 @@ func TestHostApprovesOnlyATimelyUpdateThatNeedsNoNotice(t *testing.T) {
 	options := testchain.NewOptions()
 	options.EpochDuration = 48 * time.Second
 	history, gracePeriod := testchain.NewHistory(options), 2*time.Second
+	// The table ends with a deposit's waiting bond, which a heartbeat would admit to the pool.
+	deposits := history.AddBlock(history.NewDeposit(0, testchain.BondAmount, 0)).Transfers
+	collecting := history.NewUpdate()
+	collecting.Deposits, collecting.Multiproof = deposits, trie.BuildMultiproof(history.GetHead().Accounts.ListLeaves(), protocol.ListUpdateKeys(history.Chain.ID, deposits))
+	history.AnnounceEpoch(collecting)
+	history.ReachLatestEpoch()
+	admitBond := func(update *protocol.Update) { update.Alive.Set(options.CheckerCount) }
+	admitting := history.NewUpdate()
+	if admitBond(admitting); len(history.ComputeState(admitting).Record.Added) != 1 {
+		t.Fatal("the heartbeat does not add the deposit's checker to the pool")
+	}
 	for _, test := range []struct {
 		name                      string
 		connectedTime, clockError time.Duration
@@ -48,12 +60,16 @@ func TestHostApprovesOnlyATimelyUpdateThatNeedsNoNotice(t *testing.T) {
 		{"invalid", 2 * gracePeriod, 0, func(update *protocol.Update) { update.Multiproof = nil }, false},
 		{"exit without a notice", 2 * gracePeriod, 0, func(update *protocol.Update) { update.Exiting.Set(7) }, false},
 		{"guilt without a notice", 2 * gracePeriod, 0, func(update *protocol.Update) { update.Guilty.Set(7) }, false},
+		{"heartbeat without a notice", 2 * gracePeriod, 0, admitBond, false},
 		{"suspicion", 2 * gracePeriod, 0, func(update *protocol.Update) { update.Suspected.Set(7) }, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			scheduler, links, update := looptest.NewScheduler(1), &network{}, history.NewUpdate()
 			loop := scheduler.NewLoop()
-			store, err := epochstore.Open(storage.NewMemoryDatabase(), history.Chain)
+			store, err := epochstore.Open(storage.NewMemoryDatabase(), history.First.Chain)
+			if err == nil {
+				err = store.Append(history.Proofs[2], history.States[2])
+			}
 			if err != nil {
 				t.Fatal(err)
 			}
