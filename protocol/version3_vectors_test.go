@@ -36,7 +36,7 @@ var version3Types = map[string]func() protocol.Encodable{
 	"epoch_proof": func() protocol.Encodable { return &protocol.EpochProof{} }, "epoch_state": func() protocol.Encodable { return &protocol.EpochState{} },
 }
 
-// verify returns a case's value: an ID, a header hash, a kind of fraud, the changed table indexes or the next epoch's hash.
+// verify returns a case's value: an ID, a receipt's ID and result, a header hash, a kind of fraud, the changed table indexes or the next epoch's hash.
 func (v *version3Verifier) verify(value protocol.Encodable) (string, error) {
 	getEpochHash := func(chain *protocol.Chain, err error) (string, error) {
 		if err != nil {
@@ -50,7 +50,7 @@ func (v *version3Verifier) verify(value protocol.Encodable) (string, error) {
 		return ids[0].String(), errs[0]
 	case *protocol.Receipt:
 		id, err := v.chain.VerifyReceipt(value)
-		return id.String(), err
+		return fmt.Sprint(id, " ", value.Proof.Result), err
 	case *protocol.Block:
 		_, err := v.chain.CheckBlockCommitment(value)
 		return value.Header.Hash().String(), err

@@ -14,13 +14,11 @@ import { applyVectorEpochs, decodeData, listLightCases, VECTOR_FILE_NAMES, verif
 for (const fileName of VECTOR_FILE_NAMES) {
   const file = readVectors(fileName);
   const fileChain = applyVectorEpochs(verifyGenesis(file.chain_id, decodeBase64(file.light_genesis)), file);
-  // The receipts of version 3 have only their ID as value.
-  const readValue = (value: string) => (file.epoch_proofs ? value.split(' ')[0] : value);
   for (const vector of listLightCases(file)) {
     test(`${fileName}: ${vector.type} "${vector.name}" is ${vector.valid ? 'valid' : 'rejected'}`, () => {
       for (const [name, library] of BLS_LIBRARIES) {
         setBlsLibrary(library);
-        if (vector.valid) assert.equal(readValue(verifyCase(fileChain, vector)), vector.value, name);
+        if (vector.valid) assert.equal(verifyCase(fileChain, vector), vector.value, name);
         else assert.throws(() => verifyCase(fileChain, vector), (error) => hasErrorCode(error, 'invalid_encoding', 'invalid_proof', 'invalid_successor'), name);
       }
     });
