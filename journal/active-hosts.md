@@ -41,6 +41,16 @@ in three seeds of five. 400 seeds with leaves passed, of which 200 had aggregate
 - That a leaf with a bucket and no vote is late by its own fault. A host that dropped only the headers kept its leaves, since gossip supplied the header and no request.
 - That homes could stay as they were. An attached leaf got its certificates from its host's home, and reported a miss to its own in each block.
 
+## Found in review
+
+| Fault | Effect | Fix |
+|---|---|---|
+| A host sent aggregates for a list set that nobody had requested, or void votes on a valid block | No tally verified them, and they counted as coverage. The host kept its leaves for good, and every block that needed them waited for a repetition | At the second fallback of an open block, only a tallied vote counts. At the first it would blame honest hosts while producers differ on the list set |
+| A host sent an invalid aggregate before a valid one | At a second seal, the first got it banned from the verification queue, which dropped the second. Its double votes left no evidence | Aggregates are verified outside that queue, like own votes. The limit on recorded votes bounds the work |
+| Two leaves with negated keys were alone in a sum | The sum was the point at infinity, for which a producer would make the honest host a suspect | The host does not send that sum |
+
+A host can still keep leaves with such aggregates while blocks are final without them, and they then count as present in a producer's status. Verifying every aggregate would cost 1,000 pairings a block.
+
 ## 20,000 hosts in the simulation
 
 `TestLeavesCostProducersLittle -scale-checkers 20000 -scale-rate 5000 -scale-cpu`, on one core of a shared AMD EPYC. The producers, routers, relay and attachment are production code. A delay of 5 to 45 ms

@@ -137,6 +137,59 @@ func TestLeavesFallBackFromAFaultyActiveHostAndThenLeaveIt(t *testing.T) {
 	}
 }
 
+// A producer never verifies these aggregates, because no tally needs them.
+func TestLeavesLeaveAnActiveHostWhoseAggregatesNeverCount(t *testing.T) {
+	for name, buildClaim := range map[string]func(wire.AggregateVote) wire.Message{
+		"unrequested list set": func(claim wire.AggregateVote) wire.Message {
+			claim.Vote.ListSetHash = protocol.Hash{1}
+			return &claim
+		},
+		"void votes on a valid block": func(claim wire.AggregateVote) wire.Message {
+			return &wire.AggregateVoidVote{HeaderHash: claim.Vote.HeaderHash, Checkers: claim.Vote.Checkers}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startAttachedNetwork(t, nil)
+			faulty := n.getBusiestHost()
+			n.edit = func(entry envelope) bool {
+				aggregate, isAggregate := entry.message.(*wire.AggregateVote)
+				if !isAggregate || entry.sender != faulty.peer || aggregate.Vote.ListSetHash == (protocol.Hash{1}) {
+					return true
+				}
+				faulty.network.Send(buildClaim(*aggregate), entry.receiver)
+				return false
+			}
+			n.waitForBlocks(6, 7*time.Second)
+			if count := n.getMetric(faulty, "attached_leaves"); count > 0 {
+				t.Fatalf("the faulty host still has %v leaves", count)
+			}
+		})
+	}
+}
+
+// The active host precedes each aggregate with an invalid one, which would get it banned from the verification queue.
+func TestInvalidAggregateHidesNoDoubleVote(t *testing.T) {
+	n := startAttachedNetwork(t, nil)
+	faulty, invalidSet := n.getBusiestHost(), protocol.Hash{1}
+	n.edit = func(entry envelope) bool {
+		if aggregate, isAggregate := entry.message.(*wire.AggregateVote); isAggregate && entry.sender == faulty.peer && aggregate.Vote.ListSetHash != invalidSet {
+			invalid := *aggregate
+			invalid.Vote.ListSetHash, invalid.Vote.Signature = invalidSet, protocol.Signature{}
+			faulty.network.Send(&invalid, entry.receiver)
+		}
+		return true
+	}
+	n.waitForBlocks(2, 2500*time.Millisecond)
+	n.scheduler.RunFor(200 * time.Millisecond)
+	header := n.producers[0].records.GetLatestCertificate().Header
+	header.TimestampMS++
+	second, epoch := n.Seal(header), membership.NewChainDirectory(n.Chain).GetGenesisEpoch()
+	faulty.network.Send(&wire.SealedBlock{Sealed: *second}, 0)
+	n.scheduler.RunFor(100 * time.Millisecond)
+	faulty.network.Send(&wire.Vote{Height: header.Height, Vote: n.Vote(second, nil, 0, epoch.AppendCheckers(nil, epoch.GetHostIndex(faulty.peer)))}, 0)
+	n.waitUntil(2*time.Second, "evidence of the double vote", func() bool { return len(n.producers[0].records.ListRecords(0, 1, wire.KindDoubleVote)) > 0 })
+}
+
 func TestLeavesReattachAfterRestarts(t *testing.T) {
 	n := startAttachedNetwork(t, nil)
 	host := n.getBusiestHost()

@@ -196,5 +196,9 @@ func (s *Sum) applyIncrement(next *increment) {
 	for _, target := range next.targets {
 		target.checkers, target.point, collectors = checkers, point, append(collectors, target.collector)
 	}
-	s.OnSum(checkers, s.Scheme.EncodeSignature(point), collectors)
+	// Leaves with negated keys have valid shares whose sum is the point at infinity, the only one that equals its double.
+	// A collector would reject it and blame this host.
+	if signature := s.Scheme.EncodeSignature(point); signature != s.Scheme.EncodeSignature(s.Scheme.Aggregate([]protocol.Point{point, point})) {
+		s.OnSum(checkers, signature, collectors)
+	}
 }

@@ -92,6 +92,39 @@ func TestSharesThatCancelOutNeverMakeASumInvalid(t *testing.T) {
 	}
 }
 
+// negatedKeyScheme gives checker 2 the negation of the key of checker 1. Both have a proof of possession.
+type negatedKeyScheme struct{ protocol.Scheme }
+
+func negateSignature(signature protocol.Signature) protocol.Signature {
+	signature[0] ^= 0x20 // The sign bit.
+	return signature
+}
+
+func (s negatedKeyScheme) ComputeResidual(point protocol.Point, group protocol.SignerGroup) protocol.Residual {
+	if slices.Equal(group.Checkers, []uint32{2}) {
+		point, _ = s.DecodeSignature(negateSignature(s.EncodeSignature(point)))
+		group.Checkers = []uint32{1}
+	}
+	return s.Scheme.ComputeResidual(point, group)
+}
+
+// Each share is valid, and a collector would blame the active host for their sum.
+func TestSumAtInfinityIsNotSent(t *testing.T) {
+	f := newSumFixture(t)
+	f.Scheme = negatedKeyScheme{f.Scheme}
+	var received [][]uint32
+	f.OnSum = func(checkers []uint32, _ protocol.Signature, _ []wire.Peer) { received = append(received, checkers) }
+	f.AddCollector(0, []int{0, 1, 2})
+	f.addShare(1, 1)
+	f.AddShare(aggregator.Share{Host: 2, Checkers: []uint32{2}, Signature: negateSignature(f.PoolKeys.Sign(f.Message, []uint32{1}))})
+	f.scheduler.RunFor(time.Second)
+	f.addShare(0, 0)
+	f.scheduler.RunFor(time.Second)
+	if len(received) != 1 || !slices.Equal(received[0], []uint32{0, 1, 2}) || len(f.invalidHosts) > 0 {
+		t.Fatalf("the sums are of %v and the invalid hosts are %v, expected one sum of all three", received, f.invalidHosts)
+	}
+}
+
 func TestAttachmentSignatureCoversEveryField(t *testing.T) {
 	network := testchain.New(testchain.NewOptions())
 	epoch := membership.NewChainDirectory(network.Chain).GetGenesisEpoch()

@@ -120,16 +120,23 @@ func (g *Gossip) verifyConflictingVotes(sealed *protocol.SealedHeader, host int)
 		if votes == nil || votes.submittedCount == len(votes.received) {
 			continue
 		}
-		batch := slices.Clone(votes.received[votes.submittedCount:])
+		g.VerifyAndObserveVotes(header.sealed, slices.Clone(votes.received[votes.submittedCount:]))
 		votes.submittedCount = len(votes.received)
-		g.options.Loop.Go(func() func() {
-			epoch := g.options.Chain.GetEpoch(header.sealed.Header.Number)
-			valid := slices.DeleteFunc(batch, func(vote *protocol.Vote) bool { return epoch.VerifyVote(header.sealed, vote) != nil })
-			return func() {
-				for _, vote := range valid {
-					g.ObserveVerifiedVote(header.sealed, vote)
-				}
-			}
-		})
 	}
+}
+
+// VerifyAndObserveVotes passes the valid ones of votes to ObserveVerifiedVote. It takes over votes, whose count the caller bounds.
+func (g *Gossip) VerifyAndObserveVotes(sealed *protocol.SealedHeader, votes []*protocol.Vote) {
+	if len(votes) == 0 {
+		return
+	}
+	g.options.Loop.Go(func() func() {
+		epoch := g.options.Chain.GetEpoch(sealed.Header.Number)
+		valid := slices.DeleteFunc(votes, func(vote *protocol.Vote) bool { return epoch.VerifyVote(sealed, vote) != nil })
+		return func() {
+			for _, vote := range valid {
+				g.ObserveVerifiedVote(sealed, vote)
+			}
+		}
+	})
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/pool"
-	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -32,12 +31,7 @@ type delegation struct {
 	isCovered               []bool
 	leafCount, coveredCount int
 	// unobserved holds the aggregates that have not been compared with the votes for other headers.
-	unobserved []receivedAggregate
-}
-
-type receivedAggregate struct {
-	sender wire.Peer
-	vote   *protocol.Vote
+	unobserved []*protocol.Vote
 }
 
 // awaitsAggregate reports whether host is a leaf that only its active host is asked for.
@@ -82,7 +76,7 @@ func (c *Certifier) requestMissingVotes(block *sealedBlock, turn int) {
 		var missing []wire.Peer
 		for _, leaf := range block.assignment.ListLeaves(host) {
 			peer := block.epoch.HostPeers[leaf]
-			if (!block.isCovered[leaf] || block.verifier.IsSuspect(host)) && c.Overlay.GetUplinks(peer)[turn] == c.Self && c.Network.IsConnected(peer) {
+			if c.isVoteMissing(block, int(leaf)) && c.Overlay.GetUplinks(peer)[turn] == c.Self && c.Network.IsConnected(peer) {
 				missing = append(missing, peer)
 			}
 		}
@@ -94,6 +88,20 @@ func (c *Certifier) requestMissingVotes(block *sealedBlock, turn int) {
 	if c.fallbackRequests.Add(float64(len(requested))); block.instance != nil && len(requested) > 0 {
 		c.Network.Send(block.newMessage(true), requested...)
 	}
+}
+
+// isVoteMissing trusts an unverified aggregate unless the block is still open at the last fallback. Then the vote must be
+// in a tally, because an aggregate outside them is never verified, and its host could keep leaves whose votes never count.
+func (c *Certifier) isVoteMissing(block *sealedBlock, leaf int) bool {
+	switch {
+	case !block.isCovered[leaf] || block.verifier.IsSuspect(block.assignment.GetActiveHost(leaf)):
+		return true
+	case block.isDelegated || block.instance == nil:
+		return false
+	case slices.ContainsFunc(block.listSets, func(set protocol.ListSet) bool { return block.aggregator.HasCompleteVote(set, leaf) }):
+		return false
+	}
+	return block.voidVotes.IsMissing(leaf) || c.Records.FindSealedFraudProof(block.hash) == nil
 }
 
 // broadcastRequest sends a request about block to hosts and, while the block is delegated, through them to their leaves.
@@ -136,7 +144,7 @@ func (c *Certifier) handleAggregate(sender wire.Peer, message *wire.AggregateVot
 	if !block.votes.add(activeHost, assignment.CountCheckers(block.epoch.Epoch, activeHost), vote) {
 		return
 	}
-	block.unobserved = append(block.unobserved, receivedAggregate{sender, vote})
+	block.unobserved = append(block.unobserved, vote)
 	c.observeAggregates(block.sealed.Header.Height)
 	if vote.Draw == 0 {
 		c.recordCoverage(block, hosts)
@@ -165,17 +173,14 @@ func (c *Certifier) recordCoverage(block *sealedBlock, hosts []int) {
 }
 
 // observeAggregates passes the aggregates at height to the detection of double votes, if it has several sealed headers.
+// It bypasses the verification queue, in which a banned host's aggregates would be dropped although they have counted.
 func (c *Certifier) observeAggregates(height uint64) {
 	blocks := slices.DeleteFunc(slices.Clone(c.sealedBlocks), func(block *sealedBlock) bool { return block.sealed.Header.Height != height })
 	if len(blocks) < 2 {
 		return
 	}
 	for _, block := range blocks {
-		for _, received := range block.unobserved {
-			c.Verify(received.sender, verification.ComputeKey(received.vote), func() error { return block.epoch.VerifyVote(block.sealed, received.vote) }, func() {
-				c.Gossip.ObserveVerifiedVote(block.sealed, received.vote)
-			})
-		}
+		c.Gossip.VerifyAndObserveVotes(block.sealed, block.unobserved)
 		block.unobserved = nil
 	}
 }
