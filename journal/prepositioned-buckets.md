@@ -39,7 +39,7 @@ So messages were 70 to 80% of a small block's time, and half of a large one's.
 | A proposal is not decided | One paced push. Later proposals of that height go out after the seal |
 | A dishonest producer pushes without a seal | Its share of 32 MB on each host for 3 s, as before, and no forwarding |
 | It routes shards of a sealed block | Its forwarding quota of four shares. A share of a small block is now up to three times as large |
-| The seal takes over 2 s | The producer sends its part again |
+| The seal takes over 2 s | The producer sends its part again. Until 3 s the hosts still hold the first copy, and receive 2.0 to 2.15 times their bytes |
 | Two dishonest producers claim to have replaced one | Nothing: that needs a quorum |
 
 Small networks whose groups have under four members get their shards after the seal, unless every host is in every committee. So does a pool with leaves.
@@ -115,6 +115,8 @@ Frames of shards now reuse a buffer. `-bench HostRound/56000` took 22.4, 22.5 an
 | A share of 1,280 KB for every block | A tiny block's forwarding quota grew fivefold, and groups of 65 had two relays. With 30% of them faulty, producers sent 4 to 9 copies in place of 2 |
 | Early shards for 100 hosts with groups of two | Hosts received 1.37 times their bytes, and links of 20 Mbit/s took 585 ms |
 | The same sources in every block | With 128 transfers a bucket, some producers and their hosts never sent a shard, which the `crash` scenario noticed |
+| One expiry timer for all early messages of a block | A leader's empty message, 2.5 s before the push, made the hosts drop the push: 600 pulls from 150 hosts. Each message now has its own expiry |
+| A manifest's `Roots` did not count toward the sender's share | Any member could make a host hold 256 MB with 1,000 messages that were charged 1 MB |
 | Shortening the first block's timer at its first sample | Hosts pulled without a fault |
 | A relay for each shard, also for a bucket of 128 transfers | 30 hosts got through relays what producers could afford to send directly. `100-hosts-30ms` went from 7.5 to 10.2 ms, and is back at 7.6. No run of real processes has followed |
 

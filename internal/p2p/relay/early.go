@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// earlyLifetime is how long shards wait for their block's next Fetch call or its manifest.
+	// earlyLifetime is how long each message waits for its block's next Fetch call or its manifest.
 	earlyLifetime = 3 * time.Second
 	// Producers share maxHeldSize bytes of early messages equally. So do hosts, but each gets at least
 	// minHeldSize.
@@ -40,7 +40,8 @@ type earlyMessages struct {
 
 type earlyMessage struct {
 	arrival
-	size int
+	size       int
+	expiryTime time.Duration
 }
 
 func (r *Receiver) addEarly(message arrival) {
@@ -49,9 +50,23 @@ func (r *Receiver) addEarly(message arrival) {
 		return
 	}
 	if r.early[hash] == nil {
-		r.early[hash] = &earlyMessages{cancelTimer: r.Loop.After(earlyLifetime, func() { r.takeEarly(hash) })}
+		r.early[hash] = &earlyMessages{cancelTimer: r.Loop.After(earlyLifetime, func() { r.expireEarly(hash) })}
 	}
-	r.early[hash].messages = append(r.early[hash].messages, earlyMessage{message, size})
+	r.early[hash].messages = append(r.early[hash].messages, earlyMessage{message, size, r.Loop.Elapsed() + earlyLifetime})
+}
+
+// expireEarly drops the block's expired messages, and sets the timer for the oldest remaining one.
+func (r *Receiver) expireEarly(hash protocol.Hash) {
+	early, now := r.early[hash], r.Loop.Elapsed()
+	for len(early.messages) > 0 && early.messages[0].expiryTime <= now {
+		r.heldSizes[early.messages[0].sender] -= early.messages[0].size
+		early.messages[0], early.messages = earlyMessage{}, early.messages[1:]
+	}
+	if len(early.messages) == 0 {
+		delete(r.early, hash)
+		return
+	}
+	early.cancelTimer = r.Loop.After(early.messages[0].expiryTime-now, func() { r.expireEarly(hash) })
 }
 
 func (r *Receiver) takeEarly(hash protocol.Hash) []earlyMessage {

@@ -71,7 +71,7 @@ func sendShards(network wire.Network, template wire.Shards, shards []wire.Shard,
 func estimateSize(message *wire.Shards) int {
 	size := shardOverhead
 	if manifest := message.Manifest; manifest != nil {
-		size += len(manifest.Listed) + descriptorCost*len(manifest.Descriptors)
+		size += len(manifest.Listed) + descriptorCost*len(manifest.Descriptors) + len(manifest.Roots)*len(message.HeaderHash)
 	}
 	for _, shard := range message.Shards {
 		size += shardOverhead + len(shard.Data) + len(shard.Recipients) + len(shard.Path)*len(message.HeaderHash)
