@@ -22,6 +22,8 @@ The chain delivered about 47,000/s, while the backlog limit was 200,000 to 290,0
 | A backlog stands if it exceeds what becomes final within the target | In the model the delay was 1.5 to 1.7 times the target. A backlog that the limit holds never exceeds it, so the limit expired every minute. Seven eighths count now |
 
 The rate is that of four blocks. Their longest gap counts as the second longest, and the backlog must stand at both ends, so one stall sets no limit.
+The two ends were not enough. Bursts of 50,000 every 4 or 5 blocks, with an idle chain between them, set the lowest limit, and the model refused 29 to 51% of them, at a mean of under 14,000/s.
+So the backlog must also stand in one of every `pipeline_depth` consecutive commits. A mean weighted by the gaps still refused 48% at depth 1, because a burst counts for the whole gap before it.
 A block takes at most the limit over `pipeline_depth`. With the limit over `pipeline_depth` + 1, the measured rate could never rise again.
 
 Lagging verification comes and goes within a block, and the limit with it. That can hold the pool far below the higher limit, so that the suggested fee shows no congestion.
@@ -45,5 +47,6 @@ The cost of following the block limit is that a pause of verification in the fir
 
 **The p99 still misses the target.** The limit bounds the mean, blocks vary around it, producers admit concurrently, and this time includes the mempool's own finalization.
 
-Three cases remain. The first flood after a quiet minute is admitted up to the assumed capacity, unless verification lags. The limit is never below 10,000 for each period of the target.
+A limit that repeated stalls have set lasts a minute. In the model, four stalls of 3 s at 15,000/s made a step to 20,000 or 60,000/s 30 s later lose more transfers than without the limit, in at least 12 of 150 configurations, 11 of them at depth 1.
+Three more cases remain. The first flood after a quiet minute is admitted up to the assumed capacity, unless verification lags. The limit is never below 10,000 for each period of the target.
 About 1% of the admitted transfers waited for a refused nonce of their own sender, up to 34 s, until the client resent it.

@@ -52,7 +52,7 @@ type capacityEstimator struct {
 
 func newCapacityEstimator(parameters *protocol.Parameters) capacityEstimator {
 	e := capacityEstimator{interval: parameters.BlockInterval(), period: max(parameters.BlockInterval(), minPeriod), depth: int(parameters.GetDepth())}
-	e.capacity, e.drain = e.getAssumedCapacity(), drainMeter{targetDelay: time.Duration(e.depth+1) * e.period, minLimit: (e.depth + 1) * minCapacity}
+	e.capacity, e.drain = e.getAssumedCapacity(), drainMeter{targetDelay: time.Duration(e.depth+1) * e.period, minLimit: (e.depth + 1) * minCapacity, depth: e.depth}
 	return e
 }
 

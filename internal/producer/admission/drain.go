@@ -13,8 +13,8 @@ const drainWindow = 4
 // transfers become final. Unlike a stage's time, that rate includes every loss, such as failed rounds, shared cores and
 // slow leaders. It shows the chain's limit only while a backlog stands (journal/backlog-by-final-rate.md).
 type drainMeter struct {
-	targetDelay time.Duration
-	minLimit    int
+	targetDelay     time.Duration
+	minLimit, depth int
 	// commits holds up to drainWindow + 1 consecutive ones.
 	commits []commitSample
 	// limit is 0 unless a backlog has reached targetDelay within boundLifetime. excessTime is when the last one did.
@@ -39,11 +39,25 @@ func (m *drainMeter) observeCommit(transferCount, pendingCount int, now time.Tim
 	}
 	timelyCount := max(m.countTimelyTransfers(), m.minLimit)
 	// A backlog that the limit holds back stays slightly below it.
-	if min(m.commits[0].backlogCount, m.commits[drainWindow].backlogCount) > timelyCount*7/8 {
+	if m.findStandingBacklog() > timelyCount*7/8 {
 		m.limit, m.excessTime = timelyCount, now
 	} else if m.limit > 0 {
 		m.limit = max(m.limit, timelyCount)
 	}
+}
+
+// findStandingBacklog returns the backlog that lasted through the window. Between two bursts the chain is idle, so
+// its rate is no limit. Up to depth commits arrive together, before the backlog can refill, so the largest of them counts.
+func (m *drainMeter) findStandingBacklog() int {
+	count := min(m.commits[0].backlogCount, m.commits[drainWindow].backlogCount)
+	for end := m.depth; end <= len(m.commits); end++ {
+		largestCount := 0
+		for _, commit := range m.commits[end-m.depth : end] {
+			largestCount = max(largestCount, commit.backlogCount)
+		}
+		count = min(count, largestCount)
+	}
+	return count
 }
 
 // countTimelyTransfers returns the count that becomes final within targetDelay at the window's rate. The longest gap

@@ -50,3 +50,19 @@ func TestOneStallUnderHighLoadSetsNoDrainLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestPeriodicBurstsWithinTheCapacitySetNoDrainLimit(t *testing.T) {
+	const burstSize = 50_000
+	for depth := 1; depth <= 2; depth++ {
+		for blockCount := 2; blockCount <= 2*drainWindow; blockCount++ {
+			m, refusedCount := newNetworkModel(time.Second, depth, 70*time.Millisecond, 5*time.Microsecond), 0
+			for range 10 {
+				refusedCount += m.offerLoad(10*burstSize, 100*time.Millisecond).refusedCount
+				refusedCount += m.offerLoad(1000, time.Duration(blockCount)*time.Second-100*time.Millisecond).refusedCount
+			}
+			if refusedCount > 0 || m.drain.limit > 0 {
+				t.Errorf("depth %d, a burst every %d blocks: %d refusals and a drain limit of %d, expected neither", depth, blockCount, refusedCount, m.drain.limit)
+			}
+		}
+	}
+}
