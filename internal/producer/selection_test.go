@@ -2,6 +2,8 @@ package producer_test
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/internal/producer/proposal"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -211,5 +214,37 @@ func TestSelectionThatHidesTheListedTransfersIsRejectedBeforeTheSeal(t *testing.
 	n.waitForReceipts(0, []protocol.Hash{id}, 10*time.Second)
 	if kinds := n.findFraudKinds(len(n.nodes)-1, wire.KindProposalFraud); !slices.Equal(kinds, []protocol.FraudKind{protocol.FraudListed}) {
 		t.Errorf("proofs against proposals have the kinds %v, expected %s", kinds, protocol.FraudListed)
+	}
+}
+
+// Producers execute the payouts of a selection before any check of them, so execution must accept every value.
+func TestForgedPayoutsInASelectionCostOnlyOneExecution(t *testing.T) {
+	for name, epochDuration := range map[string]time.Duration{"version 2": 0, "version 3": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 4, func(options *testchain.Options) { options.EpochDuration = epochDuration })
+			policies, template := n.startCountingExecutions(), n.newTransfer(11, 12, 1)
+			replaceMessages(n, func(selection wire.ProposalSelection) []wire.Message {
+				var payouts protocol.Payouts
+				for _, recipient := range []protocol.Address{{}, template.Recipient, template.Sender.Address()} {
+					payouts = append(payouts, protocol.Payouts{{Recipient: recipient}, {Recipient: recipient, Amount: math.MaxUint64}}...)
+				}
+				selection.Listed, selection.ShortIDs = payouts.ListTransfers(math.MaxUint64), nil
+				selection.Listed[0].Fee, selection.Listed[1].Fee, selection.Listed[2].Sender = math.MaxUint64, 1, template.Sender
+				selection.Listed[3].Recipient, selection.Listed[4].Nonce = selection.Listed[3].Sender.Address(), math.MaxUint64
+				for _, entry := range mempool.NewEntries(n.Chain.ID, selection.Listed) {
+					selection.ShortIDs = binary.BigEndian.AppendUint64(selection.ShortIDs, entry.ShortID)
+				}
+				selection.EndIndexes = bytes.Repeat([]byte{0, 0, 0, byte(len(payouts))}, len(selection.EndIndexes)/4)
+				return []wire.Message{&selection}
+			})
+			n.waitForReceipts(0, n.submit(0, 10), 1100*time.Millisecond)
+			executionCount := 0
+			for _, policy := range policies {
+				executionCount += policy.executionCount
+			}
+			if kinds := n.findFraudKinds(len(n.nodes)-1, wire.KindProposalFraud); len(kinds) > 0 || executionCount != 7 {
+				t.Errorf("fraud proofs are %v after %d executions, expected none after 4 of the block and 3 of the selection", kinds, executionCount)
+			}
+		})
 	}
 }
