@@ -68,6 +68,16 @@ func TestEveryNetworkSizeAndLayoutDeliversEachByteOnce(t *testing.T) {
 	})
 }
 
+// The tests of the forwarding quota derive it from the share, so this one fixes the share's values.
+func TestShareFollowsTheBlockSize(t *testing.T) {
+	full := topology{hostCount: 1000, receiverCount: 1000, committeeSize: 200}
+	for blockSize, expected := range map[int]int{0: 256 << 10, 400_000: 256 << 10, 1_000_000: 600_000, 4_000_000: 1280 << 10, 50_000_000: 13_000_000} {
+		if size := full.getShareSize(blockSize); size != expected {
+			t.Errorf("the share of a block of %d bytes is %d bytes, expected %d", blockSize, size, expected)
+		}
+	}
+}
+
 func TestLayoutFollowsTheBlockSize(t *testing.T) {
 	const shortBudget, longBudget = 15_000_000, 45_000_000
 	small, full := topology{hostCount: 100, receiverCount: 100, committeeSize: 18}, topology{hostCount: 990, receiverCount: 990, committeeSize: 180}

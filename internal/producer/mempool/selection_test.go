@@ -61,3 +61,20 @@ func TestEntriesHaveTheScalarHashesAndDistinctShortIDs(t *testing.T) {
 		shortIDs[entry.ShortID] = true
 	}
 }
+
+func TestDependentChainAndBurstAreSelectedAcrossRanges(t *testing.T) {
+	const senderCount, chainLength, burstCount = 5 * hashChunkSize, 50, 500
+	const burstSender, firstLink = senderCount, senderCount + 1
+	c := newChain(NewConfig(2*senderCount), senderCount+2)
+	c.admitSenders(Forwarded, 0, senderCount)
+	for nonce := range uint64(burstCount) {
+		requireError(t, c.submit(makePayment(burstSender, 0, nonce, 1, 0)), nil)
+	}
+	// Only the first link is funded, and each transfer funds the next one.
+	for link := firstLink; link < firstLink+chainLength; link++ {
+		c.setAccount(link+1, 0, 0)
+		requireError(t, c.submit(makePayment(link, link+1, 0, 1000, 0)), nil)
+	}
+	requireCount(t, "selected transfers", len(c.finalize(t, 2*senderCount)), senderCount+burstCount+chainLength)
+	requireCount(t, "units at the chain's end", int(c.accounts[getAddress(firstLink+chainLength)].Balance), 1000)
+}
