@@ -105,4 +105,5 @@ Two other runs of the new build had a p99 of 2,310 and 2,617, against the limit 
 - Each producer still holds a quarter of the leaves' connections, with a keepalive a second on each.
 - A dishonest own producer can make a leaf change its host every three blocks, and so in the end detach it. That costs the producers its routed votes.
 - A leaf whose clock was ahead cannot attach again after a restart until that time has passed. It uses the routed path meanwhile.
+- A restarted mesh host accepts leaves at once, and producers assign it none until it has recovered and voted, after about 2.5 s. With one mesh host and 500 ms blocks, 0 to 3 of 10 leaves then avoided it for a minute.
 - A mesh host's address still comes from the address book.

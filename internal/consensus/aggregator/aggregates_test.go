@@ -43,6 +43,24 @@ func TestAggregatesAloneFormACertificateWithOneDecodingForEachActiveHost(t *test
 	}
 }
 
+// Half of the hosts would claim a quorum if their votes counted twice.
+func TestOwnVoteThatAnAggregateCoversIsNeitherClaimedNorVerified(t *testing.T) {
+	f := newFixture(t, 1, 200, 1, 2)
+	f.assignLeaves(4)
+	for host := range 100 {
+		if host%4 == 0 {
+			if err := f.aggregator.AddAggregate(host, f.makeAggregate(host, host+1, host+2, host+3), nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		f.addVote(f.makeCompleteVote(host))
+	}
+	f.scheduler.RunFor(time.Second)
+	if claimedCount, stats := f.aggregator.tallies[0].first.claimed.total, f.verifier.GetStats(); claimedCount != 100 || stats.DecodedCount > 0 {
+		t.Fatalf("%d checkers are claimed after %+v, expected 100 and no decoding", claimedCount, stats)
+	}
+}
+
 func TestAggregateCoversOnlyWholeAssignedHosts(t *testing.T) {
 	f := newFixture(t, 1, 8, 2, 1)
 	f.assignLeaves(4)
