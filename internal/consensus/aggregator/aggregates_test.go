@@ -61,6 +61,23 @@ func TestOwnVoteThatAnAggregateCoversIsNeitherClaimedNorVerified(t *testing.T) {
 	}
 }
 
+// The own votes fill a batch, whose job is running when the aggregates arrive. The fixture verifies the certificate.
+func TestOwnVoteInARunningJobYieldsToAnAggregate(t *testing.T) {
+	f := newFixture(t, 1, 200, 1, 1)
+	f.assignLeaves(4)
+	for host := range maxBatchSize {
+		f.addVote(f.makeCompleteVote(host))
+	}
+	for host := 0; host < 200; host += 4 {
+		if err := f.aggregator.AddAggregate(host, f.makeAggregate(host, host+1, host+2, host+3), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !f.waitForCertificate() {
+		t.Fatal("there is no certificate")
+	}
+}
+
 func TestAggregateCoversOnlyWholeAssignedHosts(t *testing.T) {
 	f := newFixture(t, 1, 8, 2, 1)
 	f.assignLeaves(4)
