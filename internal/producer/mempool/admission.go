@@ -35,6 +35,8 @@ var (
 	ErrUnknownSender = errors.New("the sender has no account, and no pending transfer creates it")
 	// ErrUnfunded is a case of ErrFull.
 	ErrUnfunded = fmt.Errorf("the sender's balance does not cover the fee, and for such transfers %w", ErrFull)
+	// ErrUnfundedSponsor is a case of ErrUnfunded.
+	ErrUnfundedSponsor error = unfundedSponsorError{}
 	// ErrNonceUsed also results from resubmitting a transfer that is final, so look for its receipt.
 	ErrNonceUsed = errors.New("the nonce is already used")
 	// ErrNonceConflict means that a different transfer with the same sender and nonce is pending.
@@ -42,6 +44,14 @@ var (
 	// ErrExpired means that no future block can execute the transfer.
 	ErrExpired = errors.New("the transfer has expired")
 )
+
+type unfundedSponsorError struct{}
+
+func (unfundedSponsorError) Error() string {
+	return "the sponsor's balance does not cover the fee after its other pending transfers and fees"
+}
+
+func (unfundedSponsorError) Unwrap() error { return ErrUnfunded }
 
 // NonceGapError is the case of ErrFull in which only the sender's next nonce could be admitted.
 type NonceGapError struct {
@@ -109,7 +119,7 @@ func (p *Pool) checkEntries(entries []*Entry, accounts []trie.Slot, origin Origi
 		if origin == Forwarded || sender.canAppend(transfer) && queue.hasNonce(transfer.Nonce+1) {
 			applied = backlog{limit: p.config.MaxTransferCount}
 		}
-		if errs[i] = p.checkNonce(entry, queue, accounts[i]); errs[i] == nil {
+		if errs[i] = p.checkAccounts(entry, queue, accounts[i]); errs[i] == nil {
 			errs[i] = p.checkCapacity(entry, origin, &sender, &used, applied)
 		}
 		switch {
@@ -202,7 +212,7 @@ func (p *Pool) addChunk(entries []*Entry, accounts []trie.Slot, finalNumber uint
 		if p.updateAccount(queue, accounts[i]); queue != nil && len(queue.entries) == 0 {
 			queue = nil
 		}
-		if errs[i] = p.checkNonce(entry, queue, accounts[i]); errs[i] != nil {
+		if errs[i] = p.checkAccounts(entry, queue, accounts[i]); errs[i] != nil {
 			continue
 		}
 		sender := queue.getUsage(accounts[i])
@@ -219,8 +229,8 @@ func (p *Pool) addChunk(entries []*Entry, accounts []trie.Slot, finalNumber uint
 	p.suggestedFee.Store(max(p.lastSuggestedFee, p.computeSuggestedFee()))
 }
 
-// checkNonce returns the refusals that do not depend on the free space. queue may be nil.
-func (p *Pool) checkNonce(entry *Entry, queue *senderQueue, account trie.Slot) error {
+// checkAccounts returns the refusals that do not depend on the free space. queue may be nil.
+func (p *Pool) checkAccounts(entry *Entry, queue *senderQueue, account trie.Slot) error {
 	transfer := &entry.Transfer
 	if queue != nil && !queue.isOlderThan(account) {
 		account = queue.account
@@ -237,5 +247,5 @@ func (p *Pool) checkNonce(entry *Entry, queue *senderQueue, account trie.Slot) e
 		}
 		return fmt.Errorf("%w: nonce %d, pending ID %s", ErrNonceConflict, transfer.Nonce, pending.ID)
 	}
-	return nil
+	return p.checkSponsor(transfer)
 }

@@ -64,7 +64,7 @@ func (p *Pool) Reload(head Head) {
 	p.reloadAccounts(addresses)
 }
 
-// reloadAccounts updates the queues of addresses, and then removes the expired and timed-out transfers of all queues.
+// reloadAccounts updates the queues of addresses, and then removes all unfunded sponsored, expired and timed-out transfers.
 func (p *Pool) reloadAccounts(addresses []protocol.Address) {
 	buffer := make([]*senderQueue, min(len(addresses), chunkSize))
 	for chunk := range slices.Chunk(addresses, chunkSize) {
@@ -87,6 +87,7 @@ func (p *Pool) reloadAccounts(addresses []protocol.Address) {
 		}
 		p.unlock()
 	}
+	p.evictUnfundedSponsorships()
 	for chunk := range slices.Chunk(p.listDueQueues(), chunkSize) {
 		p.mutex.Lock()
 		for _, queue := range chunk {

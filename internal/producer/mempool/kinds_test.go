@@ -34,7 +34,7 @@ func TestSelectionSkipsNoTransferWhoseCreditDependsOnASponsorOrADeposit(t *testi
 	misdirected.Recipient = testchain.GetAddress(newAccount)
 	credit, drain := network.NewTransfer(0, newAccount, 5, 0), network.NewSponsoredTransfer(1, 2, 1, 0, 0, protocol.TestAccountBalance)
 	for name, test := range map[string]struct{ listed, pending []protocol.Transfer }{
-		"unfunded sponsor":    {pending: []protocol.Transfer{network.NewSponsoredTransfer(0, newAccount, 5, 0, 99, 1)}},
+		"unfunded sponsor":    {pending: []protocol.Transfer{network.NewSponsoredTransfer(0, newAccount, 5, 0, 99, 1), network.NewTransfer(3, 1, 1, 0)}},
 		"misdirected deposit": {pending: []protocol.Transfer{misdirected}},
 		"listed sponsorship":  {listed: []protocol.Transfer{drain}, pending: []protocol.Transfer{credit}},
 	} {

@@ -2,7 +2,8 @@
 //
 // A transfer is executable if the pool holds every nonce between its account's and its own, and the balance covers
 // its fee after the amounts and fees of those transfers. Any other transfer is waiting, and is evicted after a timeout.
-// An executable transfer is evicted only from a full pool, for one with a higher fee.
+// An executable transfer is evicted only from a full pool, for one with a higher fee, or once its sponsor cannot pay.
+// A sponsor's balance covers all of its pending fees, and the senders' balances need not.
 package mempool
 
 import (
@@ -64,6 +65,7 @@ type Pool struct {
 	summaries []queueSummary // one for each element of senders
 	byID      index[protocol.Hash, Entry]
 	byShortID index[uint64, Entry]
+	sponsors  map[protocol.Address]sponsorship
 	// recipientCounts is a counting filter of the executable transfers' recipients. Its length is a power of two.
 	recipientCounts []int32
 	nextSequence    uint64
@@ -87,6 +89,7 @@ func New(config Config, accounts Accounts, head Head) *Pool {
 		senders:         newIndex(func(queue *senderQueue) protocol.Address { return queue.address }),
 		byID:            newIndex(func(entry *Entry) protocol.Hash { return entry.ID }),
 		byShortID:       newIndex(func(entry *Entry) uint64 { return entry.ShortID }),
+		sponsors:        map[protocol.Address]sponsorship{},
 		recipientCounts: make([]int32, 2<<bits.Len(uint(config.MaxTransferCount))),
 	}
 	p.lowestLimit.Store(int64(config.MaxTransferCount))

@@ -24,7 +24,17 @@ type run struct {
 
 func newRun(account trie.Slot) run { return run{Slot: account, fee: math.MaxUint64} }
 
-func (r *run) canPay(transfer *protocol.Transfer) bool { return r.Exists && transfer.Fee <= r.Balance }
+// getSenderFee returns the part of the fee that the sender pays.
+func getSenderFee(transfer *protocol.Transfer) uint64 {
+	if transfer.Kind() == protocol.KindSponsored {
+		return 0
+	}
+	return transfer.Fee
+}
+
+func (r *run) canPay(transfer *protocol.Transfer) bool {
+	return r.Exists && getSenderFee(transfer) <= r.Balance
+}
 
 func (r *run) canAppend(transfer *protocol.Transfer) bool {
 	return transfer.Nonce == r.Nonce && r.canPay(transfer)
@@ -36,11 +46,20 @@ func (r *run) canCover(transfer *protocol.Transfer) bool {
 
 // appendTransfer reports whether the balance covers the amount and the fee, and the run is not uncertain.
 func (r *run) appendTransfer(transfer *protocol.Transfer) (isCovered bool) {
-	cost := transfer.Amount + transfer.Fee
+	cost := transfer.Amount + getSenderFee(transfer)
 	r.isUncertain = r.isUncertain || transfer.Kind() != protocol.KindOrdinary
 	isCovered = cost <= r.Balance && !r.isUncertain
 	r.Nonce, r.Balance, r.fee, r.length = r.Nonce+1, r.Balance-min(cost, r.Balance), min(r.fee, transfer.Fee), r.length+1
 	return isCovered
+}
+
+// appendListed appends those of the account's listed transfers that block number does not skip.
+func (r *run) appendListed(listed []*protocol.Transfer, number uint64) {
+	for _, transfer := range listed {
+		if transfer.Nonce == r.Nonce && transfer.Expiry >= number {
+			r.appendTransfer(transfer)
+		}
+	}
 }
 
 // pooledEntry is the mutable part of a pooled transfer.
@@ -122,7 +141,8 @@ func (q *senderQueue) hasNonce(nonce uint64) bool {
 	return entry != nil
 }
 
-// isOlderThan compares two final states of one account. While the nonce is unchanged, the balance can only rise.
+// isOlderThan compares two final states of one account. While the nonce is unchanged, only sponsored fees lower
+// the balance. A queue misses those until the nonce changes, and Select reads the account again.
 func (q *senderQueue) isOlderThan(account trie.Slot) bool {
 	return account.Nonce > q.account.Nonce || account.Nonce == q.account.Nonce && account.Balance > q.account.Balance
 }
@@ -151,6 +171,7 @@ func (p *Pool) deleteQueue(queue *senderQueue) {
 func (p *Pool) insertEntry(queue *senderQueue, entry *Entry, origin Origin) {
 	p.byID.addValue(entry)
 	p.byShortID.addValue(entry)
+	p.reserveSponsoredFee(entry)
 	p.countByOrigin[origin]++
 	p.waitingCount++
 	p.nextSequence++
@@ -167,6 +188,7 @@ func (p *Pool) releaseEntry(entry *pooledEntry) {
 	p.countByOrigin[entry.origin]--
 	p.byID.deleteValue(entry.Entry)
 	p.byShortID.deleteValue(entry.Entry)
+	p.releaseSponsoredFee(entry.Entry)
 }
 
 func (p *Pool) markExecutable(entry *pooledEntry, feeLevel uint64) {

@@ -42,6 +42,7 @@ func (p *Pool) Select(parent Accounts, number uint64, limit int, listed []protoc
 	}
 	ranges := p.copyQueues()
 	parallel.RunEach(len(ranges), 1, func(i int) { ranges[i].rankQueues(parent, number, listedBySender) })
+	p.truncateUnfundedQueues(ranges, parent, number, listed, listedBySender)
 	count := 0
 	var dependents []*dependentQueue
 	for i := range ranges {
@@ -76,6 +77,8 @@ type senderRange struct {
 	// rankQueues sets count, the sum of the queues' lengths, and dependents.
 	count      int
 	dependents []*dependentQueue
+	// uncoveredIndexes holds the indexes of the queues with a transfer that is not covered, as every sponsored one is.
+	uncoveredIndexes []int
 }
 
 // copyQueues copies the queues that have an executable transfer or wait for funds.
@@ -135,7 +138,7 @@ func (r *senderRange) rankQueues(parent Accounts, number uint64, listedBySender 
 	for i := range r.queues {
 		var dependent *dependentQueue
 		if r.queues[i], dependent = rankCandidates(r.queues[i], accounts[i], number, listedBySender[r.senders[i]]); dependent != nil {
-			r.dependents = append(r.dependents, dependent)
+			r.dependents, r.uncoveredIndexes = append(r.dependents, dependent), append(r.uncoveredIndexes, i)
 		}
 		r.count += len(r.queues[i])
 	}
@@ -156,11 +159,7 @@ func visitCandidates(ranges []senderRange, visit func(*candidate)) {
 // and the part that a credit could cover, or nil.
 func rankCandidates(queue []candidate, account trie.Slot, number uint64, listed []*protocol.Transfer) (_ []candidate, dependent *dependentQueue) {
 	r := newRun(account)
-	for _, transfer := range listed {
-		if transfer.Nonce == r.Nonce && transfer.Expiry >= number {
-			r.appendTransfer(transfer)
-		}
-	}
+	r.appendListed(listed, number)
 	for len(queue) > 0 && queue[0].entry.Transfer.Nonce < r.Nonce {
 		queue = queue[1:]
 	}
