@@ -38,7 +38,8 @@ type Config struct {
 const priorityCount = wire.Bulk + 1
 
 const (
-	// MaxFrameSize is the size limit of a producer's frames. That of other peers is wire.MaxHostMessageSize.
+	// MaxFrameSize is the size limit of frames between producers, which hold whole blocks. That of a frame to or from a
+	// host is wire.MaxHostMessageSize.
 	MaxFrameSize = 384 << 20
 	// maxQueueSize is the size, per peer and priority, at which a send queue refuses further frames.
 	maxQueueSize = 32 << 20

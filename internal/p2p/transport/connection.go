@@ -229,9 +229,11 @@ func (c *connection) getCloseCause() error {
 
 // readFrames delivers frames to the handler until an error occurs.
 func (c *connection) readFrames() error {
-	empty := partialFrame{maxSize: MaxFrameSize}
+	empty := partialFrame{maxSize: wire.MaxHostMessageSize}
 	if !c.isProducer {
-		empty = partialFrame{maxSize: wire.MaxHostMessageSize, budget: &c.mesh.reassembly, evict: c.close}
+		empty.budget, empty.evict = &c.mesh.reassembly, c.close
+	} else if c.mesh.config.Directory.IsProducer(c.mesh.self) {
+		empty.maxSize = MaxFrameSize
 	}
 	reader := chunkReader{stream: c.stream, frames: [priorityCount]partialFrame{empty, empty}}
 	defer reader.release()

@@ -103,6 +103,19 @@ func TestHostFrameAboveTheLargestHostMessageClosesTheConnection(t *testing.T) {
 	receiver.expectEvent(t, "disconnect", 0)
 }
 
+func TestOnlyAProducerAcceptsAProducersFrameAboveTheLargestHostMessage(t *testing.T) {
+	for producerCount, expectedEvent := range map[int]string{1: "disconnect", 2: "frame"} {
+		configs, directory := createConfigs(t, 2), createDirectory(2, producerCount)
+		configs[0].Directory, configs[1].Directory = directory, directory
+		sender, receiver := startNode(t, configs[0]), startNode(t, configs[1])
+		expectConnection(t, sender, receiver)
+		sender.Send(1, wire.Bulk, make([]byte, wire.MaxHostMessageSize))
+		receiver.expectEvent(t, "frame", 0)
+		sender.Send(1, wire.Bulk, make([]byte, wire.MaxHostMessageSize+1))
+		receiver.expectEvent(t, expectedEvent, 0)
+	}
+}
+
 func TestStoppingNodeDeliversItsQueuedFrames(t *testing.T) {
 	configs := createConfigs(t, 2)
 	sender, receiver := startNode(t, configs[0]), startNode(t, configs[1])
