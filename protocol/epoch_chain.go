@@ -111,6 +111,9 @@ func (e *Epoch) applyRecord(record *EpochRecord) (*Epoch, error) {
 
 // checkHeaderVersion checks that header has the encoding of the epoch's version. Decode accepts that of every version.
 func (e *Epoch) checkHeaderVersion(header *Header) error {
+	if header.IsVersion3 && !e.isVersion3 && e == e.chain.GetLatestEpoch() {
+		return newInvalidError("the header at height %d has protocol version 3, expected %d; if the chain has migrated, this node needs 'bucketchain migrate'", header.Height, e.GetVersion())
+	}
 	if header.IsVersion3 != e.isVersion3 {
 		return newInvalidError("the header at height %d does not have the encoding of protocol version %d", header.Height, e.GetVersion())
 	}

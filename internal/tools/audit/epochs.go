@@ -74,7 +74,7 @@ func withEpochs[T any](options *Options, verify func(T) error) func(T) error {
 	return func(value T) error {
 		for {
 			latest := options.Chain.GetLatestEpoch()
-			if err := verify(value); err == nil || latest.Record == nil || options.epochs == nil || !options.epochs.fetchEpochsAfter(latest.Index) {
+			if err := verify(value); err == nil || options.epochs == nil || !options.epochs.fetchEpochsAfter(latest.Index) {
 				return err
 			}
 		}
