@@ -98,7 +98,7 @@ func checkPaymentPage(address protocol.Address, receipts []*Receipt) error {
 		switch {
 		case receipt == nil:
 			return fmt.Errorf("%w: transaction %d of the page has no proof", ErrBadResponse, index)
-		case receipt.Proof.Transfer.Recipient != address && receipt.Proof.Transfer.Sender.Address() != address:
+		case !receipt.Proof.Transfer.InvolvesAccount(address):
 			return fmt.Errorf("%w: transaction %s does not involve account %s", protocol.ErrInvalid, receipt.ID, address)
 		case index > 0 && !receipt.IsBefore(receipts[index-1]):
 			return fmt.Errorf("%w: transaction %s is repeated or out of order", protocol.ErrInvalid, receipt.ID)

@@ -23,7 +23,7 @@ type Statement struct {
 	Start, End                     Checkpoint
 	OpeningBalance, ClosingBalance uint64
 	Entries                        []StatementEntry
-	// IsComplete is false with IsRangeOpen or HasGap, and if a failed transfer, in or after the range, burned a balance below its fee.
+	// IsComplete is false with IsRangeOpen or HasGap, and if a failed transfer before version 3, in or after the range, burned a balance below its fee.
 	// That can hide earlier credits which total less than that fee, so a watch reads the whole blocks up to such a transfer.
 	IsComplete bool
 	// IsRangeOpen reports that a block after End may still fall within ToTime or ToNumber.
@@ -39,7 +39,8 @@ type Statement struct {
 // StatementEntry is a transfer with its effect on the account.
 type StatementEntry struct {
 	*Receipt
-	// Credit and Debit are the amounts that moved, and PaidFee is what the account burned. A transfer to itself has all three.
+	// Credit and Debit are the amounts that moved, and PaidFee is what the account paid as the sender or the sponsor.
+	// A transfer to itself has all three.
 	Credit, Debit, PaidFee uint64
 	// Balance is the balance after the transfer.
 	Balance uint64
@@ -63,6 +64,15 @@ func replayReceipts(start, end Checkpoint, receipts []*Receipt) (*Statement, err
 	return statement, err
 }
 
+// getPaidFee returns what the payer paid for a transfer that was not skipped. For a failed one before protocol version 3,
+// that is only an upper bound.
+func getPaidFee(proof *protocol.TransactionProof) (_ uint64, isExact bool) {
+	if proof.HasPaidFee {
+		return proof.PaidFee, true
+	}
+	return proof.Transfer.Fee, proof.Result == protocol.ResultExecuted
+}
+
 // applyReceipts returns the statement of receipts, newest first, whose End is end with the resulting balance and nonce.
 func applyReceipts(start, end Checkpoint, receipts []*Receipt) (*Statement, error) {
 	statement := &Statement{Start: start, End: end, OpeningBalance: start.Balance, IsComplete: true}
@@ -77,11 +87,22 @@ func applyReceipts(start, end Checkpoint, receipts []*Receipt) (*Statement, erro
 		case receipt.Proof.Result == protocol.ResultExecuted:
 			amount = transfer.Amount
 		}
-		if transfer.Sender.Address() == start.Address {
-			if transfer.Nonce != nonce || amount > 0 && balance < amount+transfer.Fee {
-				return nil, fmt.Errorf("%w: transfer %s cannot follow balance %d and nonce %d", ErrUnexplainedBalance, receipt.ID, balance, nonce)
+		isSender, isPayer := transfer.Sender.Address() == start.Address, transfer.GetPayer().Address() == start.Address
+		if isSender {
+			entry.Debit = amount
+		}
+		if isPayer {
+			var isExact bool
+			if entry.PaidFee, isExact = getPaidFee(&receipt.Proof); !isExact {
+				entry.PaidFee, entry.isFeeUnderpaid = min(transfer.Fee, balance), balance < transfer.Fee
 			}
-			entry.Debit, entry.PaidFee, entry.isFeeUnderpaid, nonce = amount, min(transfer.Fee, balance), balance < transfer.Fee, nonce+1
+		}
+		// A proved fee below the transfer's took the whole balance.
+		if isSender && transfer.Nonce != nonce || balance < entry.Debit+entry.PaidFee || isPayer && entry.PaidFee != min(transfer.Fee, balance) {
+			return nil, fmt.Errorf("%w: transfer %s cannot follow balance %d and nonce %d", ErrUnexplainedBalance, receipt.ID, balance, nonce)
+		}
+		if isSender {
+			nonce++
 		}
 		if transfer.Recipient == start.Address {
 			entry.Credit = amount

@@ -48,7 +48,7 @@ func (r *statementReader) dropNewerBlocks(cursor string, pageSize int) {
 // or if a failed transfer may have burned less than its fee. An omitted credit leaves too high a balance, which no replay reaches.
 func undoReceipts(state Checkpoint, receipts []*Receipt) (_ Checkpoint, isExact bool) {
 	for _, receipt := range receipts {
-		if receipt.Certificate.Header.Number > state.Number || !state.undoTransfer(&receipt.Proof.Transfer, receipt.Proof.Result) {
+		if receipt.Certificate.Header.Number > state.Number || !state.undoTransfer(&receipt.Proof) {
 			return state, false
 		}
 	}
@@ -56,17 +56,25 @@ func undoReceipts(state Checkpoint, receipts []*Receipt) (_ Checkpoint, isExact 
 }
 
 // undoTransfer sets the balance and nonce before a transfer of any account. It returns false as undoReceipts does.
-func (c *Checkpoint) undoTransfer(transfer *protocol.Transfer, result protocol.Result) (isExact bool) {
+func (c *Checkpoint) undoTransfer(proof *protocol.TransactionProof) (isExact bool) {
+	transfer, result := &proof.Transfer, proof.Result
+	if result == protocol.ResultSkipped {
+		return true
+	}
 	var credit, cost uint64
 	if result == protocol.ResultExecuted && transfer.Recipient == c.Address {
 		credit = transfer.Amount
 	}
-	if result != protocol.ResultSkipped && transfer.Sender.Address() == c.Address {
-		if cost = transfer.Fee; result == protocol.ResultExecuted {
+	if transfer.GetPayer().Address() == c.Address {
+		if cost, isExact = getPaidFee(proof); !isExact && c.Balance == 0 && cost > 0 {
+			return false
+		}
+	}
+	if transfer.Sender.Address() == c.Address {
+		if result == protocol.ResultExecuted {
 			cost += transfer.Amount
 		}
-		mayBeUnderpaid := result == protocol.ResultFailed && c.Balance == 0 && transfer.Fee > 0
-		if c.Nonce--; transfer.Nonce != c.Nonce || mayBeUnderpaid {
+		if c.Nonce--; transfer.Nonce != c.Nonce {
 			return false
 		}
 	}

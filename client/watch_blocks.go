@@ -74,7 +74,7 @@ func (c *Client) readBlockRun(ctx context.Context, run *blockRun, start Checkpoi
 		}
 		receipts := run.receipts
 		for index, transfer := range slices.Backward(block.Transfers) {
-			if block.Results[index] == protocol.ResultSkipped || transfer.Recipient != start.Address && transfer.Sender.Address() != start.Address {
+			if block.Results[index] == protocol.ResultSkipped || !transfer.InvolvesAccount(start.Address) {
 				continue
 			}
 			id := transfer.ComputeID(c.chain.ID)

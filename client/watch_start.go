@@ -114,7 +114,8 @@ func (c *Client) rewindToCall(ctx context.Context, latest *Account, callTime tim
 			return state, false
 		}
 		for index, transfer := range slices.Backward(block.Transfers) {
-			if !state.undoTransfer(&transfer, block.Results[index]) {
+			proof := protocol.TransactionProof{Transfer: transfer, Result: block.Results[index]}.WithPaidFee(block.PaidFees, index)
+			if !state.undoTransfer(&proof) {
 				return state, false
 			}
 		}

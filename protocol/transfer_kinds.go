@@ -103,6 +103,19 @@ func (t *Transfer) GetSponsor() (sponsor PublicKey, isSponsored bool) {
 	return sponsor, true
 }
 
+// GetPayer returns the key of the account that pays the fee: the sponsor, or else the sender.
+func (t *Transfer) GetPayer() PublicKey {
+	if sponsor, isSponsored := t.GetSponsor(); isSponsored {
+		return sponsor
+	}
+	return t.Sender
+}
+
+// InvolvesAccount reports whether address is the sender, the recipient or the sponsor.
+func (t *Transfer) InvolvesAccount(address Address) bool {
+	return t.Recipient == address || t.Sender.Address() == address || t.Kind() == KindSponsored && t.GetPayer().Address() == address
+}
+
 // GetSponsorSignature returns the sponsor's signature, or zero bytes for another kind.
 func (t *Transfer) GetSponsorSignature() (signature Ed25519Signature) {
 	if t.Kind() == KindSponsored {

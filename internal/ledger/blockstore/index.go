@@ -123,6 +123,9 @@ func (b *Block) newEntries(kind keyKind, getKey func(keyKind, [32]byte) uint64) 
 		} else if b.Results[index] != protocol.ResultSkipped {
 			add(senders[index])
 			add(b.Transfers[index].Recipient)
+			if sponsor, isSponsored := b.Transfers[index].GetSponsor(); isSponsored {
+				add(sponsor.Address())
+			}
 		}
 	}
 	return slices.Compact(sortEntries(entries))

@@ -77,13 +77,13 @@ func (s *Store) FindTransaction(id protocol.Hash) (found *Transaction, err error
 	return found, err
 }
 
-// ListAccountTransactions returns up to count executed or failed transactions from or to address that are above the
+// ListAccountTransactions returns up to count executed or failed transactions that involve address and are above the
 // number after and before limit, newest first. count must be positive. The page never spans a missing block: every block
 // from firstNumber on is stored.
 func (s *Store) ListAccountTransactions(address protocol.Address, after uint64, limit Position, count int) (page []*Transaction, firstNumber uint64, err error) {
 	firstNumber = s.GetFirstNumber(limit.Number)
 	err = s.visitTransactions(kindAccount, address, max(firstNumber, min(after, End.Number)+1), limit, func(transaction *Transaction) bool {
-		if transfer := &transaction.Proof.Transfer; transfer.Recipient == address || transfer.Sender.Address() == address {
+		if transaction.Proof.Transfer.InvolvesAccount(address) {
 			page = append(page, transaction)
 		}
 		return len(page) < count

@@ -34,6 +34,9 @@ func TestPaidFeesAreServedFromMemoryAndFromDisk(t *testing.T) {
 				t.Errorf("transaction %d has paid fee %d and error %v", index, found.Proof.PaidFee, err)
 			}
 		}
+		if page, _, err := f.store.ListAccountTransactions(testchain.GetAddress(2), 0, End, 100); err != nil || len(page) != len(transfers) {
+			t.Errorf("the sponsor's history has %d transactions and error %v, expected %d", len(page), err, len(transfers))
+		}
 		f.open()
 	}
 }

@@ -44,17 +44,24 @@ func (s *Subscribers) WatchAccount(address protocol.Address) (changed context.Co
 	}
 }
 
-// NotifySubscribers ends the watches of the senders and recipients of a final block's transfers.
+// NotifySubscribers ends the watches of the senders, recipients and sponsors of a final block's transfers.
 func (s *Subscribers) NotifySubscribers(transfers []protocol.Transfer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index := 0; index < len(transfers) && len(s.byAddress) > 0; index++ {
-		for _, address := range [...]protocol.Address{transfers[index].Recipient, transfers[index].Sender.Address()} {
-			if watch := s.byAddress[address]; watch != nil {
-				delete(s.byAddress, address)
-				watch.notify()
-			}
+		s.notifyAddress(transfers[index].Recipient)
+		s.notifyAddress(transfers[index].Sender.Address())
+		if sponsor, isSponsored := transfers[index].GetSponsor(); isSponsored {
+			s.notifyAddress(sponsor.Address())
 		}
+	}
+}
+
+// notifyAddress requires s.mutex.
+func (s *Subscribers) notifyAddress(address protocol.Address) {
+	if watch := s.byAddress[address]; watch != nil {
+		delete(s.byAddress, address)
+		watch.notify()
 	}
 }
 

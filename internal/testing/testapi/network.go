@@ -59,7 +59,9 @@ func Start(t testing.TB, chain *testchain.Network) *Network {
 	for range 4 {
 		n.Hosts = append(n.Hosts, n.startServer(t, checkerService{n.node, n}))
 	}
-	n.AddBlock()
+	if first := n.AddBlock(); first.Header.IsVersion3 {
+		n.node.Records.Epochs.NoteFirstProof(first.Certificate)
+	}
 	var producer sync.WaitGroup
 	t.Cleanup(producer.Wait)
 	producer.Go(func() {

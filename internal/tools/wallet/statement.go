@@ -13,7 +13,7 @@ import (
 
 // EntryView is the printed form of a transfer as one account sees it.
 type EntryView struct {
-	// Direction is in, out or self.
+	// Direction is in, out, self, or fee if the account is only the sponsor. Counterparty is then the sender.
 	Direction    string `json:"direction"`
 	Counterparty string `json:"counterparty"`
 	Credit       uint64 `json:"credit,string"`
@@ -27,7 +27,9 @@ type EntryView struct {
 func NewEntryView(address protocol.Address, entry client.StatementEntry) EntryView {
 	transaction := NewTransactionView(entry.Receipt)
 	view := EntryView{"in", transaction.Sender, entry.Credit, entry.Debit, entry.PaidFee, entry.Balance, transaction}
-	if transaction.Sender == transaction.Recipient {
+	if transfer := &entry.Proof.Transfer; transfer.Recipient != address && transfer.Sender.Address() != address {
+		view.Direction = "fee"
+	} else if transaction.Sender == transaction.Recipient {
 		view.Direction = "self"
 	} else if entry.Proof.Transfer.Recipient != address {
 		view.Direction, view.Counterparty = "out", transaction.Recipient

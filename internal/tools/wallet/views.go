@@ -122,6 +122,8 @@ func (v *HistoryView) WriteText(writer io.Writer) {
 		direction, other := "from", transaction.Sender
 		if transaction.Sender == v.Address {
 			direction, other = "to", transaction.Recipient
+		} else if transaction.Recipient != v.Address {
+			direction = "sponsored for"
 		}
 		fmt.Fprintf(writer, "%s  block %-7d %-8s %12d %-4s %s", transaction.BlockTime.Format(time.RFC3339), transaction.Number, transaction.Result, transaction.Amount, direction, other)
 		if transaction.Memo != "" {

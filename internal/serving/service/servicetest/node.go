@@ -208,7 +208,7 @@ func (p Producer) ListAccountTransactions(query service.HistoryQuery) (service.H
 	olderCount := 0
 	for _, block := range blocks {
 		for index, transfer := range block.Transfers {
-			if transfer.Sender.Address() == address || transfer.Recipient == address {
+			if transfer.InvolvesAccount(address) {
 				page = append(page, newTransaction(block, p.proofs[block][index]))
 			}
 		}
