@@ -45,7 +45,30 @@ The multiproofs are made under the state's lock when a snapshot opens. That take
 
 A block may hold a transfer whose sender is created by an earlier credit in it. A sponsored transfer or a deposit can fail whatever its sender's balance is, and the dependent transfer is then skipped,
 which makes the block invalid. The leader would have fallen back to an empty block for as long as both were pending. Such transfers now come last and fund nobody.
-Admission still treats the sender as the payer.
+
+Admission first treated the sender as the payer. On real processes, a sponsor without an account had a fee of 100 ranked and its transfer included for a paid fee of 0.
+
+| Option | Why not, or why |
+|---|---|
+| Rank every sponsored transfer at the least fee | Block space is still free, and a sponsor cannot outbid congestion |
+| Compare each fee with the sponsor's balance | One balance backs any number of transfers |
+| **Reserve the sum of a sponsor's pending fees** | Chosen. Selection checks the sum again on the parent's state, after the sponsor's own and listed transfers, and finalization evicts the excess |
+
+No nonce orders a sponsor's own transfer after the fees that it promised, so it can still empty its account after admission. Its transfers then get no block space, and count as backlog for one block.
+The cost of the reservation is not measured. An ordinary transfer pays a comparison of its kind at admission, insertion and release.
+
+## What real processes found
+
+The runbook passed on a network of 0.3.0 with 4 producers, 7 hosts and a gateway, each with its own genesis file. That run had a producer 25 blocks behind, a host and a gateway that migrated late,
+data directories from before the upgrade, lost disks, and a host with a second valid plan. `invalid-bucket` passed with epochs of 8 s.
+
+| Finding | Cause | Change |
+|---|---|---|
+| The Go statement of a sponsored sender, and a sponsor's statement and watch, failed for good | The client charged every fee to the sender, and no index had sponsors | The payer pays, a proved `paid_fee` must match the replay, and histories include sponsored transfers |
+| `audit` with the genesis from before the migration reported 100 violations on an honest chain | It fetched epochs only if it already had one | It accepts epoch 1 as a phone does |
+| An unmigrated node logged only that its peers sent invalid headers | | The message names `migrate` |
+
+By reading: one dishonest producer could make each host hold two unfinished frames of 384 MiB, and all eight 6 GiB. No message for a host exceeds 6 MiB, which is now the limit of its frames.
 
 ## A successor's bonds are outside its spec
 
