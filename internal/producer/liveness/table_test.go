@@ -52,6 +52,9 @@ func TestLateHeightIsDetectedAtEveryPhaseOfTheTimeout(t *testing.T) {
 		if len(suspected) == 0 || slices.Min(suspected) != 3 || slices.Max(suspected) != 3 {
 			t.Errorf("after a block at %s the suspected producers were %v, expected only 3", blockTime, suspected)
 		}
+		if late := table.GetLateProducers(); late != 1<<3 {
+			t.Errorf("after a block at %s the late producers are %08b, expected 00001000", blockTime, late)
+		}
 	}
 }
 
