@@ -42,6 +42,17 @@ The random runs of `internal/producer/ordering` give a quarter of all starts the
 **Limits.** A dishonest leader can delay each block of its term by just under a timeout. A proposal that takes over half of a timeout raises its reported delay until its next turn.
 A leader that nominates different successors to different voters costs one round, like a dead one. Nobody can tell it from a failed successor, so both are passed over until their next turn.
 
+**Dishonest leaders on real processes.** A patched build, 8 producers and 2 hosts on a loaded 32-core machine, 200 transfers/s for 14 s, one run each. Producers 0 and 1 misbehave.
+
+| At 20 ms / 100 ms blocks | Their share of blocks | Longest time between other leaders' blocks, s | Receipt p99, ms |
+|---|---|---|---|
+| Honest | 7% / 17% | 0.5 / 1.1 | 167 / 149 |
+| Each nominates the other | 33% / 35% | 3.5 / 1.5 | 246 / 149 |
+| They also wait 65% of a timeout (at 20 ms: from height 200, for 30 s) | 23% / 39% | 2.6 / 1.3 | 142 / 397 |
+| They send two nominations | 4% / 7% | 0.1 / 0.2 | 180 / 145 |
+
+Two nominations cost no round, because the voters' repetitions converged. When the two waited from height 1, their own samples were the whole window: the timeout stayed at 450 ms, and 14 s had 50 blocks of 20 ms.
+
 ## Results
 
 **Simulated time.** 8 producers at the four sites of `regional`, 50 ms blocks, 1 to 3 ms for each sync or job, 20 s after the fault. A stutter is 75 ms of every 250.
