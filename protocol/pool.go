@@ -10,12 +10,12 @@ import (
 // poolCacheSize covers the current and next epochs, and two earlier ones. An entry of 20,000 checkers has 5.8 MB.
 const poolCacheSize = 4
 
-// pool is the checker keys of one epoch, held as the difference from the previous epoch's. A chain of a thousand epochs
+// pool is the checker keys of consecutive epochs, held as the difference from the previous pool. A chain of a thousand epochs
 // thus needs the memory of its records and of a few pools. It is safe for concurrent use.
 type pool struct {
-	// index is the epoch's.
+	// index counts the earlier pools.
 	index, size int
-	// previous and record are nil in the genesis epoch, which has genesisKeys.
+	// previous and record are nil in the first pool, which has genesisKeys.
 	previous    *pool
 	record      *EpochRecord
 	genesisKeys []byte
@@ -39,8 +39,11 @@ func newGenesisPool(keys []byte) *pool {
 	return &pool{size: len(keys) / bls.PublicKeySize, genesisKeys: keys, cache: &poolCache{}}
 }
 
-// applyRecord returns the next pool. It checks everything on which loading that pool could fail.
+// applyRecord returns the next epoch's pool, which is p if no checker changes. It checks everything on which loading that pool could fail.
 func (p *pool) applyRecord(record *EpochRecord) (*pool, error) {
+	if len(record.Removed)+len(record.Added) == 0 {
+		return p, nil
+	}
 	next := &pool{index: p.index + 1, size: p.size - len(record.Removed) + len(record.Added), previous: p, record: record, cache: p.cache}
 	for position, index := range record.Removed {
 		if int64(index) >= int64(p.size) || position > 0 && index <= record.Removed[position-1] {
@@ -68,7 +71,7 @@ func (p *pool) getKey(index uint32) BLSKey {
 }
 
 // load returns the pool's cache entry. Anyone can send an old certificate, so a miss neither blocks nor evicts the
-// pools of the two newest epochs, in which votes are verified.
+// two newest pools, in which votes are verified.
 func (p *pool) load() *poolEntry {
 	cache := p.cache
 	cache.mutex.Lock()

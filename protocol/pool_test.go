@@ -53,3 +53,12 @@ func TestPoolReplaysItsRecordsFromAnyCachedPool(t *testing.T) {
 	}
 	group.Wait()
 }
+
+// Catching up on many epochs would otherwise parse every key once for each.
+func TestEpochWithoutChurnSharesThePreviousPool(t *testing.T) {
+	previous := newShrinkingPools(t, make([]byte, 3*bls.PublicKeySize), 2)[1]
+	next, err := previous.applyRecord(&EpochRecord{})
+	if err != nil || next.load() != previous.load() {
+		t.Errorf("applyRecord gives a pool with another cache entry, or the error %v", err)
+	}
+}
