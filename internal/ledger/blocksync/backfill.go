@@ -147,7 +147,7 @@ func (s *Syncer) backfill(source wire.Peer, blocks []wire.FinalBlock) {
 		return s.Ledger.Store.Backfill(finals)
 	}, func() {
 		if s.isBackfilling, s.nextBackfill = false, s.Uptime+backfillInterval; invalid != nil {
-			s.sources.reportFailure(source, invalidResponseBackoff, invalid)
+			s.sources.reportRejection(source, invalid)
 		} else {
 			delete(s.sources.states, source)
 		}

@@ -70,7 +70,7 @@ func (d *download) advance() {
 		d.installedSnapshots.Inc()
 		d.Follower.InstallSnapshot(d.certificate)
 	case d.err != nil && !errors.Is(d.err, errUnusableSource):
-		d.sources.reportFailure(d.source, invalidResponseBackoff, d.err)
+		d.sources.reportRejection(d.source, d.err)
 	case d.err != nil || d.Uptime >= d.deadline:
 		// A source offers gateways one snapshot while any of them reads it, so another attempt would get the same one.
 		d.hasOldSnapshotOffer = d.hasOldSnapshotOffer || d.IsGateway && d.err != nil

@@ -29,7 +29,7 @@ func (s *Syncer) verifyNextBlocks(source wire.Peer, blocks []wire.FinalBlock) {
 		verified, err := verifyBlocks(s.Chain, source, blocks)
 		return func() {
 			if s.isVerifying = false; err != nil {
-				s.sources.reportFailure(source, invalidResponseBackoff, err)
+				s.sources.reportRejection(source, err)
 				verified = nil
 			}
 			for _, block := range verified {
@@ -62,7 +62,7 @@ func (s *Syncer) executeNextBlocks() {
 		case s.Follower.IsCommitting() || batch[0].Block.Header.Number != s.Backlog.GetNextNumber():
 		case err != nil:
 			s.fetched = nil
-			s.sources.reportFailure(batch[len(executed)].source, invalidResponseBackoff, err)
+			s.sources.reportRejection(batch[len(executed)].source, err)
 		default:
 			s.fetchedBlocks.Add(float64(len(executed)))
 			s.Follower.CommitFetchedBlocks(executed)

@@ -1,10 +1,12 @@
 package blocksync
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
@@ -45,6 +47,16 @@ func (s *sources) selectNext(matches func(*wire.Heartbeat) bool) bool {
 func (s *sources) reportTimeout(timeout time.Duration) {
 	s.states[s.current] = sourceState{failedTime: s.states[s.current].failedTime + timeout}
 	s.reportFailure(s.current, timeoutBackoff, "no answer")
+}
+
+// reportRejection records that an answer of source failed verification with err. An honest source may be in an epoch
+// that this node lacks, so that error costs no more than a timeout, which a dishonest source can cause anyway.
+func (s *sources) reportRejection(source wire.Peer, err error) {
+	backoff := invalidResponseBackoff
+	if errors.Is(err, protocol.ErrUnknownEpoch) {
+		backoff = timeoutBackoff
+	}
+	s.reportFailure(source, backoff, err)
 }
 
 func (s *sources) reportFailure(source wire.Peer, backoff time.Duration, reason any) {
