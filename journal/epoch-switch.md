@@ -65,4 +65,12 @@ That benchmark opened a store, which has only three states. A running node was t
 bond table too: `Epoch.Record` pointed into the `EpochState`, and an interior pointer retains the whole value. By calculation that was 4 MB an epoch with 20,000 checkers, or 17 GB a day with epochs of 20 s.
 An epoch now copies its record, and `epochstore` releases the payouts of an epoch when it deletes its state, which leaves the node as a restart would. Every epoch still has 4 bytes for each host.
 
+### A wiped gateway
+
+With 20,000 checkers and epochs of 4 s on a loaded machine, a wiped gateway took 7 s to follow 18 epochs. Its sources had then moved on, so each offered a snapshot that failed with `ErrUnknownEpoch`.
+Block sync took that for invalid data, and avoided all four for 30 s. That error now costs a source the 3 s of a timeout, which a dishonest one can cause anyway.
+
+Each epoch also parsed all keys again, although none had changed. Epochs without churn now share one pool. `ApplyEpochProof` over 12 such epochs of 20,000 checkers, three runs on 3 shared cores of an AMD EPYC:
+46 to 64 ms an epoch before, and 9 to 12 ms after. An epoch with churn still takes the former.
+
 Not measured: a boundary on separate machines.
