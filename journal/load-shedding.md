@@ -104,4 +104,6 @@ With all endpoints it took 1.8, 7.0 and 7.0 s, and 2.6, 1.8 and 7.3 s. Neither b
 A batch of 1,000 transfers needs 10 s at 256 kbit/s, and a node gave a request 5 s, so the wallet repeated it for ever. Smaller requests would have fixed one client, and needed a search for the size.
 A node now keeps reading while a body arrives at 1 KiB/s, and both clients allow that time. A slow sender can hold a connection longer, within its address's share of the connections and of the request memory.
 
-A gateway opened a connection for each batch that a slow upstream held, outside its budget of open files. Each upstream now has a fixed count, which the budget includes. Submissions have their own, because one limit would queue the status and the blocks behind them.
+A gateway opened a connection for each batch that a slow upstream held, outside its budget of open files. The connections now come from two pools, which the budget includes. Submissions have their own, because one limit would queue the status and the blocks behind them.
+
+The first version divided the pool equally among the upstreams. Every test passed, and at full size the median receipt took 2.2 s: hosts are upstreams too, so each producer got one connection, and so one batch for each round trip.

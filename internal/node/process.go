@@ -125,7 +125,7 @@ func (p *process) listen(key, address string) (net.Listener, error) {
 func (p *process) openListeners(ctx context.Context) (err error) {
 	var socketCount int
 	if p.role == api.RoleGateway {
-		upstreams := upstream.NewSet(upstream.Options{Chain: p.Chain, URLs: p.config.Gateway.Upstreams, Loop: p.loop, Logger: p.logger, MaxSocketCount: p.descriptors.limit / 16})
+		upstreams := upstream.NewSet(upstream.Options{Chain: p.Chain, URLs: p.config.Gateway.Upstreams, Loop: p.loop, Logger: p.logger, SharedSocketCount: p.descriptors.limit / 16})
 		p.network, socketCount = upstreams, upstreams.CountSockets()
 	} else if socketCount, err = p.openMesh(ctx); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -62,8 +63,8 @@ type Options struct {
 	URLs   []string
 	Loop   eventloop.Loop
 	Logger *slog.Logger
-	// MaxSocketCount is the connections' share of the open files, or zero. CountSockets is higher only with very many URLs.
-	MaxSocketCount int
+	// SharedSocketCount bounds the connections beyond two for each upstream. Zero allows as many as are useful.
+	SharedSocketCount int
 }
 
 // Set holds a gateway's upstreams, and implements wire.Network. It is safe for concurrent use.
@@ -72,7 +73,9 @@ type Options struct {
 // that claims its name.
 type Set struct {
 	Options
-	limits  connectionLimits
+	// Submissions have their own connections, so that slow ones delay no block.
+	controlPool, submissionPool connectionPool
+
 	nodes   []*Node
 	members []membership.Member
 	handler wire.Handler
@@ -86,12 +89,14 @@ type Set struct {
 
 // NewSet returns a set that connects once Run is called.
 func NewSet(options Options) *Set {
-	s := &Set{Options: options, limits: divideConnections(options.MaxSocketCount, len(options.URLs)), members: membership.ListGenesisMembers(options.Chain)}
+	s := &Set{Options: options, members: membership.ListGenesisMembers(options.Chain)}
+	sharedCount := cmp.Or(options.SharedSocketCount, math.MaxInt) / 2
+	s.controlPool, s.submissionPool = newConnectionPool(2*len(options.URLs), sharedCount, maxControlConnections), newConnectionPool(0, sharedCount, maxSubmissionConnections)
 	s.download.Store(newDownloadScope())
 	s.takenProofs = verification.NewCache[wire.RecordKey, time.Time](takenProofCount)
 	for index, url := range options.URLs {
 		s.nodes = append(s.nodes, &Node{
-			Endpoint: client.NewEndpoint(url, newHTTPClient(s.limits.control)), Submissions: client.NewEndpoint(url, newHTTPClient(s.limits.submission)),
+			Endpoint: client.NewEndpoint(url, s.controlPool.httpClient), Submissions: client.NewEndpoint(url, s.submissionPool.httpClient),
 			tieBreaker: rand.Uint32(), peer: wire.Peer(len(s.members) + index), requests: make(chan wire.Message, maxQueuedRequests),
 		})
 	}
