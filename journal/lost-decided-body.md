@@ -3,8 +3,6 @@
 Found by an independent test that followed "Damaged files" in `docs/operations.md`. Three of four producers decided a block that no host received, and then lost `database/`
 and kept `ordering.log`. The log held the block's hash, and only the database its body. They resumed the decision, spread it to the fourth, and waited for a header that only the body supplies.
 
-[Segment files](segment-files.md#body-files) later replaced the fix below.
-
 ## Fix
 
 Each proposed body is also synced to a file `ordering.log.body-N`, before the producer prevotes or precommits it. At a start, the producer puts the bodies of undecided heights

@@ -34,11 +34,11 @@ A start verifies the newest segment. Damage in older ones is found when a value 
 
 ## Body files
 
-A producer wrote and synced each proposed body a second time, because the runbook discarded a damaged `database/` with its undecided bodies ([lost-decided-body.md](lost-decided-body.md)).
-No voting rule changes: a body is still synced before its prevote, in a place that the repair of an index keeps. That place is now the segment, so the copy is gone, and a start imports the files of release 0.3.0.
-The model's rule and mutations are the same with an index and a segment in place of the database and the file.
+A producer syncs each undecided body a second time, to a body file ([lost-decided-body.md](lost-decided-body.md)). That copy was removed once the repair of an index kept the segments, and then restored.
+Without it, finality halted if every producer with a decided block that no host had lost or damaged that block in `segments/`, and kept `ordering.log`. Release 0.3.0 survives that, and the repair of a pruned producer's `state.snapshot` still discards the segments.
+The tests, the simulation's script and the model had been changed to lose only the index, so they hid the weaker guarantee. They lose the whole block store again.
 
-This gives up one case. If every producer with a decided block that no host has loses or damages that block in `segments/`, and keeps `ordering.log`, finality halts. Before, each had to lose two copies on one disk.
+The copy costs one concurrent write and sync for each block. Its options are in that entry: each cheaper one halts or risks a second seal.
 
 ## Migration
 
@@ -50,7 +50,7 @@ The salvage of damaged tables survives as `pebbledb`, which only the migration a
 ## Measurements
 
 `go test ./internal/ledger/query -run '^$' -bench History -block-size B -transfers N` on 8 cores of an idle AMD EPYC virtual machine, c6f1c7b against bd945b4, with the range of three alternating runs.
-Neither side has the body file, so its removal is a further gain. The two smaller blocks have 100 votes each.
+Neither side has the body file. The two smaller blocks have 100 votes each.
 
 | | Pebble | Segments |
 |---|---|---|

@@ -9,7 +9,8 @@ import (
 
 func TestKnownBugOrderingLogsWithoutAnyCopyOfTheirBlockHaltFinality(t *testing.T) {
 	n := decideBlockWithoutHosts(t)
-	n.removeSegments(false, 0, 1, 2)
+	n.removeBodyFiles(0, 1, 2)
+	n.removeDatabases(0, 1, 2)
 	for index := range n.nodes {
 		n.start(index)
 	}

@@ -39,7 +39,7 @@ func (n *network) startEveryNode() {
 
 func TestListOfAStalledBlockSurvivesOnHostsOrProducers(t *testing.T) {
 	for name, removeCopies := range map[string]func(*network){
-		"hosts":     func(n *network) { n.removeSegments(true, 0, 1, 2, 3) },
+		"hosts":     func(n *network) { n.removeDatabases(0, 1, 2, 3) },
 		"producers": (*network).removeHostInputs,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -55,7 +55,7 @@ func TestListOfAStalledBlockSurvivesOnHostsOrProducers(t *testing.T) {
 func TestKnownBugListsOfAStalledUpgradeAreLostWithTheProducersDatabases(t *testing.T) {
 	n := stallAtAListDeadline(t)
 	n.removeHostInputs()
-	n.removeSegments(true, 0, 1, 2, 3)
+	n.removeDatabases(0, 1, 2, 3)
 	n.startEveryNode()
 	n.expectHalt("lacks votes")
 }

@@ -1,20 +1,14 @@
 package producer_test
 
 import (
-	"encoding/binary"
-	"errors"
-	"fmt"
-	"hash/crc32"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
-	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/producer/agreement"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -30,10 +24,11 @@ func (n *network) listFiles(index int, prefix string) (matches []string) {
 	return matches
 }
 
-// removeDerivedFiles crashes producers, and leaves them only their ordering logs and their segments, which node.database models.
-func (n *network) removeDerivedFiles(indexes ...int) {
+// removeDatabases crashes producers, and repairs them as "Damaged files" in docs/operations.md says.
+func (n *network) removeDatabases(indexes ...int) {
 	n.crash(indexes...)
 	for _, index := range indexes {
+		n.nodes[index].database = storage.NewMemoryDatabase()
 		for _, name := range n.listFiles(index, "") {
 			if !strings.HasPrefix(name, agreement.LogFileName) {
 				n.check(n.nodes[index].fileSystem.Remove(name))
@@ -42,50 +37,27 @@ func (n *network) removeDerivedFiles(indexes ...int) {
 	}
 }
 
-// removeSegments also removes the segments, and leaves the undecided bodies in the files of release 0.3.0 if hasBodyFiles is set.
-func (n *network) removeSegments(hasBodyFiles bool, indexes ...int) {
-	n.removeDerivedFiles(indexes...)
-	for _, index := range indexes {
-		if hasBodyFiles {
-			n.writeBodyFiles(index)
-		}
-		n.nodes[index].database = storage.NewMemoryDatabase()
-	}
-}
-
-const bodyFilePrefix = "ordering.log.body-"
-
-func (n *network) writeBodyFiles(index int) {
-	machine := n.nodes[index]
-	store, err := ledger.OpenStore(n.Chain, machine.database, storage.NewMemoryFileSystem(), n.settings.Settings, n.newLogger(index))
-	n.check(err)
-	for offset := range uint64(protocol.MaxPipelineDepth + 1) {
-		height := store.GetHead().Header.Height + 1 + offset
-		for _, hash := range store.ListBodies(height) {
-			body, err := store.GetBody(height, hash)
-			n.check(err)
-			record, err := cbor.Marshal(map[string]any{"Sequence": height, "Body": body, "Transfers": new(protocol.TransferList(body.Transfers))})
-			n.check(err)
-			content := append(binary.BigEndian.AppendUint32([]byte{1}, uint32(len(record))), record...)
-			file, err := machine.fileSystem.OpenFile(fmt.Sprint(bodyFilePrefix, len(n.listFiles(index, bodyFilePrefix))), 0)
-			n.check(err)
-			_, err = file.Write(append(binary.BigEndian.AppendUint32(nil, crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli))), content...))
-			n.check(errors.Join(err, file.Sync(), machine.fileSystem.SyncDirectory()))
-		}
-	}
-}
-
-func TestKeptOrderingLogsFinishADecidedBlockAfterTheIndexesAreLost(t *testing.T) {
+func TestKeptOrderingLogsFinishADecidedBlockAfterTheDatabasesAreLost(t *testing.T) {
 	n := startIdleNetwork(t)
 	ids := n.submit(0, 3)
 	n.crash(3, 4, 5, 6, 7)
 	n.runFor(4 * time.Second)
-	n.removeDerivedFiles(0, 1, 2)
+	n.removeDatabases(0, 1, 2)
 	for index := range n.nodes {
 		n.start(index)
 	}
 	n.check(n.checkFinalityResumes())
 	n.waitForReceipts(3, ids, time.Second)
+}
+
+// removeBodyFiles leaves the disks of stopped producers as release 0.2.0 did.
+func (n *network) removeBodyFiles(indexes ...int) {
+	for _, index := range indexes {
+		for _, name := range n.listFiles(index, proposal.BodyFilePrefix) {
+			n.check(n.nodes[index].fileSystem.Remove(name))
+		}
+		n.check(n.nodes[index].fileSystem.SyncDirectory())
+	}
 }
 
 // decideBlockWithoutHosts returns a stopped network, in which only the producers 0 to 2 have a decided block.
@@ -98,38 +70,56 @@ func decideBlockWithoutHosts(t *testing.T) *network {
 	return n
 }
 
-func TestBodyFilesOfTheEarlierReleaseAreImportedAndRemoved(t *testing.T) {
+func TestStartWritesTheMissingBodyFileOfADecidedBlock(t *testing.T) {
 	n := decideBlockWithoutHosts(t)
-	n.removeSegments(true, 0, 1, 2)
-	// Only the files of producer 2 stay readable.
-	for index, offset := range []int64{5, 100} {
-		for _, name := range n.listFiles(index, bodyFilePrefix) {
+	n.removeBodyFiles(0, 1, 2)
+	n.start(0) // It needs no peer for that.
+	n.runFor(time.Second)
+	n.removeDatabases(0, 1, 2)
+	for index := range n.nodes {
+		n.start(index)
+	}
+	n.check(n.checkFinalityResumes())
+}
+
+func TestBodyFilesFinishASealedBlockWhoseBucketsNoHostHas(t *testing.T) {
+	n := startIdleNetwork(t)
+	dropMessages(n, func(_, _ wire.Peer, _ *wire.Shards) bool { return true })
+	ids := n.submit(0, 3)
+	n.waitForMatchingSeal(func(header *protocol.Header) bool { return header.TransactionCount > 0 })
+	n.runFor(100 * time.Millisecond)
+	n.removeDatabases(0, 1, 2, 3)
+	// Only the files of producer 3 stay readable.
+	for index, offset := range []int64{0, 5, 100} {
+		for _, name := range n.listFiles(index, proposal.BodyFilePrefix) {
 			file, err := n.nodes[index].fileSystem.OpenFile(name, 200)
 			n.check(err)
 			_, err = file.WriteAt([]byte{0xff, 0xff}, offset)
 			n.check(err)
 		}
 	}
-	if n.start(2); len(n.listFiles(2, bodyFilePrefix)) > 0 {
-		t.Errorf("%q remain", n.listFiles(2, bodyFilePrefix))
-	}
-	n.crash(2)
-	n.startEveryNode()
-	n.check(n.checkFinalityResumes())
-}
-
-func TestSegmentsFinishASealedBlockWhoseBucketsNoHostHas(t *testing.T) {
-	n := startIdleNetwork(t)
-	dropMessages(n, func(_, _ wire.Peer, _ *wire.Shards) bool { return true })
-	ids := n.submit(0, 3)
-	n.waitForMatchingSeal(func(header *protocol.Header) bool { return header.TransactionCount > 0 })
-	n.runFor(100 * time.Millisecond)
-	n.removeSegments(false, 0, 1, 2)
-	n.removeDerivedFiles(3)
 	n.links.Filter = nil
 	n.restartProducers()
 	n.check(n.checkFinalityResumes())
 	n.waitForReceipts(0, ids, time.Second)
+}
+
+func TestBodyFilesAreReused(t *testing.T) {
+	n := startIdleNetwork(t)
+	dropMessages(n, func(_, _ wire.Peer, _ *wire.Vote) bool { return true })
+	for range 8 { // Each start stores the open block again.
+		n.runFor(time.Second)
+		n.crash(0)
+		n.start(0)
+	}
+	if names := n.listFiles(0, proposal.BodyFilePrefix); len(names) <= 6 {
+		t.Fatalf("body files during the stall are %v, expected over 6", names)
+	}
+	n.links.Filter = nil
+	n.waitForBlocks(10, 20*time.Second)
+	if names := n.listFiles(0, proposal.BodyFilePrefix); len(names) > 6 {
+		t.Errorf("body files are %v, expected at most 6", names)
+	}
 }
 
 func TestLoneProducerCommitsTheBlockOfItsStoredCertificate(t *testing.T) {

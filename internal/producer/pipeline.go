@@ -156,6 +156,7 @@ func getBlockTimes(session *agreement.Session, block *proposal.Valid) admission.
 
 func (p *Producer) handleOutcomeSynced() {
 	p.agreement.Log.Release(p.committer.syncedHeight + 1)
+	p.agreement.Proposals.BodyLog.Release(p.committer.syncedHeight + 1)
 	for _, session := range p.sessions {
 		session.SetSyncedHeight(p.committer.syncedHeight)
 	}

@@ -216,7 +216,8 @@ func (p *Producer) createProposer() (err error) {
 		return err
 	}
 	p.startInstance = instance.New(node, &p.Ledger.Store.GetHead().Header, nil, void)
-	if err := proposal.ImportBodyFiles(p.Ledger.Store); err != nil {
+	bodyLog, err := proposal.OpenBodyLog(node, options.FileSystem, p.Ledger.Store, max(p.startInstance.Height, log.GetFirstHeight()))
+	if err != nil {
 		return errors.Join(err, log.Close())
 	}
 	p.agreement = &agreement.Options{
@@ -230,7 +231,7 @@ func (p *Producer) createProposer() (err error) {
 			Ledger: p.Ledger, Pool: p.admission.Pool, Policy: options.Policy, Liveness: p.liveness, Counters: proposal.NewCounters(node),
 			FullBodies: settings.FullProposalBodies, ForwardTransfers: p.admission.ForwardTransfers, AfterQueuedTransfers: p.admission.AfterQueuedTransfers,
 			IsCertificateVerified: func(hash protocol.Hash) bool { return p.tracker.FindCertificate(hash) != nil },
-			PublishFraudProof:     p.gossip.PublishFraudProof, Rebuild: p.syncer.RebuildSealedBlock, Clock: p.clock, Epochs: p.epochs,
+			PublishFraudProof:     p.gossip.PublishFraudProof, Rebuild: p.syncer.RebuildSealedBlock, Clock: p.clock, Epochs: p.epochs, BodyLog: bodyLog,
 		},
 		OnValid: p.handleValidBlock, OnSeal: p.acceptSeal, OnLead: p.announcer.announce,
 	}

@@ -21,6 +21,7 @@ type Services struct {
 	Counters *Counters
 	Clock    *chaintime.Clock
 	Epochs   *epochs.Follower
+	BodyLog  *BodyLog
 	// FullBodies sends whole transfers in proposals, in place of short IDs.
 	FullBodies bool
 	// ForwardTransfers sends the other producers the transfers that were just admitted here.

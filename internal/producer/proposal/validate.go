@@ -133,9 +133,11 @@ func (s *Candidates) hashTransfers(v *validation) {
 	v.setTransfers(v.message.Transfers, ids)
 }
 
-// storeBody syncs body, and then runs onDurable if the instance is open.
+// storeBody syncs body to the database and to the body log concurrently, and then runs onDurable if the instance is open.
 func (s *Candidates) storeBody(body *blockstore.Body, onDurable func()) {
-	s.Write(func() error { return s.Ledger.Store.PutBody(body) }, s.Loop.Guard(onDurable))
+	finish := eventloop.NewJoin(2, s.Loop.Guard(onDurable))
+	s.Write(func() error { return s.Ledger.Store.PutBody(body) }, finish)
+	s.BodyLog.putBody(body, finish)
 }
 
 // executeAndStore executes the block while its body is synced.

@@ -4,22 +4,22 @@ import "testing"
 
 func TestBodyStorageRule(t *testing.T) {
 	checkHealingCases(t, []testCase[bodyModel]{
-		{"segment synced before the prevote", "", false, bodyModel{needsSync: true, hasSegment: true}},
-		{"segment synced later", deadlock, false, bodyModel{hasSegment: true}},
-		{"body only in the index", deadlock, false, bodyModel{}},
+		{"body file synced before the prevote", "", false, bodyModel{needsFile: true, hasFile: true}},
+		{"body file written later", deadlock, false, bodyModel{hasFile: true}},
+		{"body only in the database", deadlock, false, bodyModel{}},
 	})
 }
 
-// bodyModel is one proposed block at 4 producers, which may lose their indexes at any time and keep their logs and segments.
+// bodyModel is one proposed block at 4 producers, which may lose their databases at any time and keep their logs.
 // A prevote quorum in any log makes every later leader propose that block.
-type bodyModel struct{ needsSync, hasSegment bool }
+type bodyModel struct{ needsFile, hasFile bool }
 
 type bodyState struct {
 	producers [4]bodyProducer
 	isHealed  bool
 }
 
-type bodyProducer struct{ isInIndex, isInSegment, hasPrevoted bool }
+type bodyProducer struct{ isInDatabase, isInFile, hasPrevoted bool }
 
 func (bodyModel) getInitialState() (state bodyState) { return state }
 
@@ -34,10 +34,10 @@ func (m bodyModel) emitSteps(state bodyState, emit stepFunc[bodyState]) {
 				emit(next, action, index, "")
 			}
 		}
-		emitChange(true, "p# indexes the body", bodyProducer{true, p.isInSegment, p.hasPrevoted})
-		emitChange(m.hasSegment, "p# syncs its segment", bodyProducer{p.isInIndex, true, p.hasPrevoted})
-		emitChange(p.isInIndex && (p.isInSegment || !m.needsSync), "p# prevotes", bodyProducer{true, p.isInSegment, true})
-		emitChange(true, "p# loses its index", bodyProducer{false, p.isInSegment, p.hasPrevoted})
+		emitChange(true, "p# syncs the body to its database", bodyProducer{true, p.isInFile, p.hasPrevoted})
+		emitChange(m.hasFile, "p# syncs its body file", bodyProducer{p.isInDatabase, true, p.hasPrevoted})
+		emitChange(p.isInDatabase && (p.isInFile || !m.needsFile), "p# prevotes", bodyProducer{true, p.isInFile, true})
+		emitChange(true, "p# loses its database", bodyProducer{false, p.isInFile, p.hasPrevoted})
 	}
 }
 
@@ -52,6 +52,6 @@ func (bodyModel) healState(state bodyState) bodyState {
 
 func (bodyModel) isComplete(healed bodyState) bool {
 	prevoteCount := countMatches(healed.producers[:], func(p bodyProducer) bool { return p.hasPrevoted })
-	holderCount := countMatches(healed.producers[:], func(p bodyProducer) bool { return p.isInIndex || p.isInSegment })
+	holderCount := countMatches(healed.producers[:], func(p bodyProducer) bool { return p.isInDatabase || p.isInFile })
 	return prevoteCount < getQuorum(len(healed.producers)) || holderCount > 0
 }

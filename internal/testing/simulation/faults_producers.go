@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/producer/agreement"
 )
 
 // injectProducerClockStep moves the clocks of many producers an hour ahead. A seal of that time would break progress.
@@ -37,7 +39,7 @@ func (d *dishonestHosts) forgeClockAnswer() *wire.ClockAnswer {
 	return &wire.ClockAnswer{UnixMS: choose[int64](d.random, math.MinInt64, math.MaxInt64, math.MaxInt64)}
 }
 
-// injectDatabaseLoss cuts the power of every producer and removes its indexes, soon after a seeded precommit.
+// injectDatabaseLoss leaves every producer only its write-ahead log and body files, soon after a seeded precommit.
 // From that precommit on, hosts receive no seal or no bucket.
 func (s *simulation) injectDatabaseLoss() {
 	isInjected := false
@@ -51,7 +53,7 @@ func (s *simulation) injectDatabaseLoss() {
 			for _, n := range s.nodes {
 				if n.isProducer() {
 					n.crash(true)
-					n.removeIndexes()
+					n.removeDatabase()
 					s.scheduleRestart(n)
 				}
 			}
@@ -62,13 +64,14 @@ func (s *simulation) injectDatabaseLoss() {
 	s.runUntil(2*s.FaultDuration, func() bool { return isInjected })
 }
 
-// removeIndexes removes what a stopped producer can rebuild. disk.database models its segments, which no repair removes.
-func (n *node) removeIndexes() {
+// removeDatabase repairs a stopped producer as docs/operations.md says.
+func (n *node) removeDatabase() {
 	names, err := n.disk.files.ListFiles()
 	for _, name := range names {
-		if strings.HasPrefix(name, "index-") {
+		if !strings.HasPrefix(name, agreement.LogFileName) {
 			err = errors.Join(err, n.disk.files.Remove(name))
 		}
 	}
 	assertSuccess(errors.Join(err, n.disk.files.SyncDirectory()))
+	n.disk.database = storage.NewMemoryDatabase()
 }

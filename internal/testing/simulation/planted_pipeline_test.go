@@ -23,8 +23,8 @@ var version2Bugs = []plantedBug{
 	{"own_clock_is_trusted", []Promise{PromiseProgress}, []patch{{
 		"internal/producer/chaintime/clock.go", "if unixMS <= c.extrapolateTime(c.final) {", "if true {",
 	}}},
-	{"stored_bodies_are_not_loaded", []Promise{PromiseProgress}, []patch{{
-		"internal/ledger/blockstore/body.go", "if len(key) == outlineKeySize {", "if len(key) == -outlineKeySize {",
+	{"body_files_are_not_restored", []Promise{PromiseProgress}, []patch{{
+		"internal/producer/proposal/bodylog.go", "header.Height >= firstHeight &&", "false &&",
 	}}},
 	{"producer_abstains_forever", []Promise{PromiseProgress}, []patch{{
 		"internal/producer/rejoin/guard.go", "\t\tg.querySeal(base)\n", "",
