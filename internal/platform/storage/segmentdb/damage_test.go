@@ -89,7 +89,7 @@ func TestTruncatedOrMissingSegmentIsReportedAndLosesNoOther(t *testing.T) {
 		content := original.readSegment(name)
 		for _, size := range []int{-1, 0, 10, 266, 400, len(content) - 100} {
 			for _, isIndexLost := range []bool{false, true} {
-				if isIndexLost && position == len(names)-1 {
+				if isIndexLost && position == len(names)-1 && size >= 0 {
 					continue // That equals a power loss or an older backup.
 				}
 				f := original.cloneClosed()
@@ -213,6 +213,55 @@ func TestForeignFilesAreRefusedAndKept(t *testing.T) {
 		names := f.listSegmentNames()
 		if _, err := openDatabase(f.indexDisk, f.segmentDisk, testPath, testProfile, slog.New(slog.DiscardHandler)); err == nil || !slices.Equal(f.listSegmentNames(), names) {
 			t.Errorf("with %s, the error is %v and the files are %q", name, err, f.listSegmentNames())
+		}
+	}
+}
+
+// A segment is sealed only after the next one exists, so the seal proves the loss without an index that names it.
+func TestMissingNewestSegmentIsReportedWithALostOrOlderIndex(t *testing.T) {
+	original := newFixture(t, 1)
+	original.writeNumberedKeys(2)
+	original.check(original.Close())
+	older := original.cloneClosed()
+	original.open()
+	original.writeNumberedKeys(30)
+	original.check(original.Close())
+	names := original.listSegmentNames()
+	for _, isIndexLost := range []bool{false, true} {
+		for removedCount := 1; removedCount <= 2; removedCount++ {
+			f := original.cloneClosed()
+			for _, name := range names[len(names)-removedCount:] {
+				f.check(f.segmentDisk.Remove(name))
+			}
+			if f.indexDisk = older.cloneClosed().indexDisk; isIndexLost {
+				f.removeIndex()
+			}
+			if f.open(); f.countLostKeys() == 0 {
+				t.Fatalf("no key is lost with %d segments", removedCount)
+			}
+			f.reopenAndWrite()
+		}
+	}
+}
+
+func TestKillOrPowerLossAtAnyStepOfARotationIsNoDamage(t *testing.T) {
+	for seed := range uint64(8) {
+		for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
+			f := newFixture(t, seed)
+			f.writeNumberedKeys(3)
+			f.check(f.writeRandomEntries())
+			f.segmentDisk.FailAfter(operationCount)
+			_, err := f.log.rotate()
+			isComplete = err == nil
+			f.crash(seed%2 == 0)
+			f.open()
+			f.requireVersion()
+			f.writeNumberedKeys(12)
+			f.crash(true)
+			f.removeIndex()
+			f.open()
+			f.requireLatestVersion()
+			f.check(f.Close())
 		}
 	}
 }

@@ -199,18 +199,23 @@ func (l *log) finishFile(operations []operation) error {
 	return errors.Join(truncated.Close(), w.appendFrame(operations, w.size), w.file.Sync())
 }
 
-// rotate seals the newest segment, which it returns, and then creates the next. So only the newest can be torn.
+// rotate creates the next segment, seals the current one, which it returns, and only then writes to the next.
+// So only the newest segment with frames can be torn, and a seal proves that a later segment has existed.
 func (l *log) rotate() (sealed sizedSegment, err error) {
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
 	err = l.runFileOperation(l.writer.segment, func() error {
+		next := newSegment(l.writer.last+1, l.writer.last+1, 0)
+		if err := createEmptyFile(l.files, next.getName()); err != nil {
+			return err
+		}
 		if err := l.finishFile([]operation{{kind: kindSeal}}); err != nil {
 			return err
 		}
 		sealed = l.writer.sizedSegment
-		return l.switchFile(sizedSegment{segment: newSegment(sealed.last+1, sealed.last+1, 0)})
+		return l.switchFile(sizedSegment{segment: next})
 	})
 	return sealed, err
 }

@@ -29,9 +29,14 @@ const (
 	// directory's version, and would take this directory for an empty database.
 	guardFileName = "marker.format-version.999999.999"
 	removedSuffix = ".removed"
+	// incompleteFileName is beside the segments while legacyDirectoryName has keys that they lack.
+	incompleteFileName = "migration-incomplete"
 	// batchesPerSegment bounds what an interrupted migration copies twice.
 	batchesPerSegment = 4
 )
+
+var errIncompleteMigration = errors.New("segments/ has only a part of the data, because a migration was interrupted and database/legacy/ is missing; " +
+	"replace database/ with the original, or move segments/ away too")
 
 var (
 	legacyFilePattern = regexp.MustCompile(`^(MANIFEST-|OPTIONS-|marker\.|synced-manifest-size\.)|\.(sst|log|dbtmp)$`)
@@ -92,6 +97,9 @@ func (d *Database) moveLegacyFiles() error {
 		return err
 	}
 	legacyNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isLegacyFile(name) })
+	if slices.Contains(segmentNames, incompleteFileName) && !slices.Contains(names, legacyDirectoryName) && len(legacyNames) == 0 {
+		return errIncompleteMigration
+	}
 	for _, name := range segmentNames {
 		if _, isSegment := parseSegmentName(name); isSegment && len(legacyNames) > 0 {
 			return fmt.Errorf("%s is from an earlier release than %s; restore a backup only into an empty directory", legacyNames[0], name)
@@ -128,6 +136,9 @@ func (d *Database) migrateLegacyData() error {
 		return cmp.Or(ignoreMissingFile(err), fileSystem.RemoveAll(legacyPath+removedSuffix))
 	}
 	d.logger.Info("migrating the database of an earlier release, which copies all its data once")
+	if err := createEmptyFile(d.files, incompleteFileName); err != nil {
+		return err
+	}
 	legacy, err := pebbledb.Open(fileSystem, legacyPath, legacyProfile, d.logger)
 	if err != nil {
 		return err
@@ -143,6 +154,9 @@ func (d *Database) migrateLegacyData() error {
 		}
 	}
 	if err != nil {
+		return err
+	}
+	if err := errors.Join(d.files.Remove(incompleteFileName), d.files.SyncDirectory()); err != nil {
 		return err
 	}
 	d.logger.Info("migrated the database")

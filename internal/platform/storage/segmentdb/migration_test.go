@@ -132,3 +132,27 @@ func TestPebbleOfAnEarlierReleaseRefusesTheDirectory(t *testing.T) {
 	f.requireLatestVersion()
 	f.check(f.Close())
 }
+
+// The runbook of release 0.3.0 moves database/ away if a node does not start.
+func TestInterruptedMigrationIsRefusedWithoutItsLegacyDirectory(t *testing.T) {
+	f, logger := newLegacyFixture(t, 2, 500), slog.New(slog.DiscardHandler)
+	files := &hookedFileSystem{FileSystem: f.segmentDisk, onWrite: func(name string) {
+		if written, _ := parseSegmentName(name); written.first == 3 {
+			f.segmentDisk.FailAfter(0)
+		}
+	}}
+	if _, err := openDatabase(f.indexDisk, files, testPath, testProfile, logger); !errors.Is(err, storage.ErrInjected) {
+		t.Fatalf("the error is %v, expected the injected one", err)
+	}
+	f.segmentDisk = f.segmentDisk.Clone()
+	if _, err := openDatabase(newClosedFixture(t, 1).indexDisk, f.segmentDisk, testPath, testProfile, logger); !errors.Is(err, errIncompleteMigration) {
+		t.Fatalf("the error is %v, expected %v", err, errIncompleteMigration)
+	}
+	f.open()
+	f.requireLatestVersion()
+	f.check(f.Close())
+	f.removeIndex()
+	f.open()
+	f.requireLatestVersion()
+	f.check(f.Close())
+}

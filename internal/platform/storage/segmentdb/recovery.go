@@ -23,18 +23,11 @@ func (d *Database) recoverLog() error {
 	if err != nil {
 		return err
 	}
-	active, isActiveDamaged := sizedSegment{segment: newSegment(1, 1, 0)}, false
-	if count := len(segments); count > 0 && segments[count-1].generation > 0 { // The later segments are missing.
-		active.segment, isActiveDamaged = newSegment(segments[count-1].last+1, segments[count-1].last+1, 0), true
-	} else if count > 0 {
-		active, segments = segments[count-1], segments[:count-1]
-		if active.size, isActiveDamaged, err = findEnd(d.files, active, indexed.checkpoint); err != nil {
-			return err
-		}
-	}
-	if err := d.log.openSegment(active); err != nil {
+	segments, isActiveDamaged, err := d.openNewestSegment(segments, indexed)
+	if err != nil {
 		return err
 	}
+	active := d.log.getActive()
 	d.setSealed(segments)
 	position := indexed.findCheckpoint(append(slices.Clip(segments), active))
 	if position >= 0 && !d.isIndexDamaged.Load() {
@@ -55,9 +48,48 @@ func (d *Database) recoverLog() error {
 	return err
 }
 
-// findEnd returns the size of the newest segment without a torn tail or a seal, and whether that part is damaged.
+// openNewestSegment opens the log at the end of segments. It returns the sealed ones, and whether that end is damaged or missing.
+func (d *Database) openNewestSegment(segments []sizedSegment, indexed coverage) (sealed []sizedSegment, isDamaged bool, _ error) {
+	count := len(segments)
+	if count == 0 {
+		return nil, false, d.log.openSegment(sizedSegment{segment: newSegment(1, 1, 0)})
+	}
+	// An interrupted rotation is undone, because its seal may be absent, torn or not yet synced.
+	var unused *sizedSegment
+	if count > 1 && isRotationInterrupted(segments[count-2], segments[count-1], indexed) {
+		unused, count = &segments[count-1], count-1
+	}
+	newest := segments[count-1]
+	end, err := segmentEnd{hasSeal: true}, error(nil) // A compaction's output is always sealed.
+	if newest.generation == 0 {
+		if end, err = findEnd(d.files, newest, indexed.checkpoint); err != nil {
+			return nil, false, err
+		}
+	}
+	if end.hasSeal && unused == nil { // The later segments are missing.
+		return segments, true, d.log.openSegment(sizedSegment{segment: newSegment(newest.last+1, newest.last+1, 0)})
+	}
+	if err = d.log.openSegment(sizedSegment{newest.segment, end.size}); err == nil && unused != nil {
+		err = errors.Join(d.files.Remove(unused.getName()), d.files.SyncDirectory())
+	}
+	return segments[:count-1], end.isDamaged, err
+}
+
+func isRotationInterrupted(previous, newest sizedSegment, indexed coverage) bool {
+	_, isSealIndexed := indexed.sealedSizes[previous.marker]
+	return newest.size == 0 && newest.first == previous.last+1 && newest.generation == 0 && previous.generation == 0 && !isSealIndexed
+}
+
+// segmentEnd describes the newest segment.
+type segmentEnd struct {
+	// size excludes a torn tail and a seal. isDamaged describes the bytes below it.
+	size               int64
+	isDamaged, hasSeal bool
+}
+
+// findEnd verifies the newest segment.
 // Invalid bytes are torn unless a later frame or the index's checkpoint proves that they were synced.
-func findEnd(files storage.FileSystem, newest sizedSegment, checkpoint location) (size int64, isDamaged bool, err error) {
+func findEnd(files storage.FileSystem, newest sizedSegment, checkpoint location) (found segmentEnd, err error) {
 	var syncedSize, end int64
 	var invalidStarts []int64
 	var value []byte
@@ -77,18 +109,20 @@ func findEnd(files storage.FileSystem, newest sizedSegment, checkpoint location)
 				value, err = readValue(file, set.location, value)
 			}
 		}
-		if errors.Is(err, errDamaged) || next.isSeal() {
+		if found.hasSeal = next.isSeal(); found.hasSeal || errors.Is(err, errDamaged) {
 			invalidStarts, err = append(invalidStarts, next.start), nil
 		}
 		return err
 	})
 	for _, start := range invalidStarts {
 		if start >= syncedSize {
-			return start, isDamaged, err
+			found.size = start
+			return found, err
 		}
-		isDamaged = true
+		found.isDamaged = true
 	}
-	return end, isDamaged || end < syncedSize, err
+	found.size, found.isDamaged = end, found.isDamaged || end < syncedSize
+	return found, err
 }
 
 // rebuildIndex replaces the index. The caller holds every mutex, or has not shared the database.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -41,6 +42,15 @@ func (s segment) getName() string {
 func parseSegmentName(name string) (s segment, isValid bool) {
 	_, _ = fmt.Sscanf(name, segmentNameFormat, &s.first, &s.last, &s.generation, &s.marker) // The name is compared below.
 	return s, name == s.getName()
+}
+
+// createEmptyFile durably creates or truncates the file name.
+func createEmptyFile(files storage.FileSystem, name string) error {
+	file, err := files.OpenFile(name, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), files.SyncDirectory())
 }
 
 // sizedSegment is a segment with the size of its frames.
