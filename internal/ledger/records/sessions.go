@@ -57,7 +57,7 @@ func (s *Store) upgradeFormat() error {
 	return s.database.Write(entries...)
 }
 
-func (s *Store) startSession() error {
+func (s *Store) startSession(random *rand.Rand) error {
 	var last uint64
 	if err := s.scanIntegers(makeKey(tableSession), makeKey(tableSession+1), func(start, sessionLast uint64) bool {
 		last = sessionLast
@@ -70,7 +70,7 @@ func (s *Store) startSession() error {
 	for _, record := range s.index.ordered {
 		last = max(last, record.Sequence)
 	}
-	start := last + minSessionDistance + rand.Uint64N(maxSessionDistance-minSessionDistance)
+	start := last + minSessionDistance + random.Uint64N(maxSessionDistance-minSessionDistance)
 	s.sessions = append(s.sessions, session{start, start})
 	if err := s.database.Write(s.getSession().encode()); err != nil {
 		return err

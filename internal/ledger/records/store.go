@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -64,10 +65,16 @@ type Store struct {
 
 // Open loads the store, and syncs once.
 func Open(database storage.Database, chain *protocol.Chain, retention Retention) (*Store, error) {
+	return OpenWithRandom(database, chain, retention, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+}
+
+// OpenWithRandom is Open with the source of the session's first sequence, which a simulation must seed.
+func OpenWithRandom(database storage.Database, chain *protocol.Chain, retention Retention, random *rand.Rand) (*Store, error) {
 	if err := retention.Validate(); err != nil {
 		return nil, err
 	}
-	return loadStore(database, chain, retention, (*Store).upgradeFormat, (*Store).loadLatestCertificate, (*Store).loadIndex, (*Store).startSession, (*Store).migrate)
+	startSession := func(store *Store) error { return store.startSession(random) }
+	return loadStore(database, chain, retention, (*Store).upgradeFormat, (*Store).loadLatestCertificate, (*Store).loadIndex, startSession, (*Store).migrate)
 }
 
 // OpenForReading returns a store that supports only lookups of certificates and records. It converts nothing.

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// The comparison omits log records, which print handles, and proof listings, whose sequence numbers no seed fixes.
+// The comparison omits log records, which print handles.
 func TestOrderOfHandlesChangesNoMessage(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -19,7 +19,7 @@ func TestOrderOfHandlesChangesNoMessage(t *testing.T) {
 					t.Fatal(violation)
 				}
 				return slices.DeleteFunc(strings.Split(trace.String(), "\n"), func(line string) bool {
-					return strings.Contains(line, " level=") || strings.Contains(line, " ProofList")
+					return strings.Contains(line, " level=")
 				})
 			}
 			expected, actual := run(true), run(false)

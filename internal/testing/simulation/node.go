@@ -159,7 +159,7 @@ func (n *node) newProcess(network wire.Network) *process {
 	p := &process{loop: &stallingLoop{Loop: s.scheduler.NewLoop(), simulation: s}}
 	p.loop.ClockOffset, p.loop.MaxWorkDelay = n.clockOffset, s.MaxWorkDelay
 	var err error
-	if p.records, err = records.Open(n.disk.database, s.firstChain, records.NewDefaultRetention()); err == nil {
+	if p.records, err = records.OpenWithRandom(n.disk.database, s.firstChain, records.NewDefaultRetention(), s.sessionRandom); err == nil {
 		handles := s.newHandleMap()
 		p.stateMachine, err = n.newStateMachine(p, handles, translatedNetwork{network, handles.positions})
 		p.translatedHandler = translatedHandler{p.stateMachine.(wire.Handler), handles.handles}

@@ -84,6 +84,8 @@ type simulation struct {
 	isHealed          bool
 	// handleRandom orders the handles of each process. If it is nil, they are the genesis positions.
 	handleRandom *rand.Rand
+	// sessionRandom draws the first sequence of each start. After a lost disk, its order with a peer's cursor decides a proof listing.
+	sessionRandom *rand.Rand
 	// script is nil if the seed draws the faults.
 	script *script
 	// overlay is nil without leaves.
@@ -154,6 +156,7 @@ func Run(seed uint64, options Options) (result Result) {
 }
 
 func (s *simulation) start(seed uint64, options Options) {
+	s.sessionRandom = rand.New(rand.NewPCG(seed, 1))
 	if s.random = s.scheduler.Random(); !options.hasGenesisHandles {
 		s.handleRandom = rand.New(rand.NewPCG(seed, 0))
 	}
