@@ -131,6 +131,42 @@ func TestPruningBoundsTheDatabase(t *testing.T) {
 	}
 }
 
+// scanHookDatabase runs onVisit after each key of a Scan, and reads the next key only then.
+type scanHookDatabase struct {
+	storage.Database
+	onVisit func()
+}
+
+func (d *scanHookDatabase) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	for {
+		var key, value []byte
+		if err := d.Database.Scan(start, end, func(storedKey, storedValue []byte) bool {
+			key, value = slices.Clone(storedKey), slices.Clone(storedValue)
+			return false
+		}); key == nil || !visit(key, value) {
+			return err
+		}
+		start = slices.Concat(key, []byte{0})
+		d.onVisit()
+	}
+}
+
+func TestVotesThatArePrunedDuringTheirReadAreNotServedInPart(t *testing.T) {
+	database, retention := &scanHookDatabase{storage.NewMemoryDatabase(), func() {}}, NewDefaultRetention()
+	retention.VoteHeightCount = 10
+	store := requireValue(Open(database, network.Chain, retention))
+	for checker := range uint32(2) {
+		requireSuccess(store.PutVotes(newCertificate(1).SealedHeader(), nil, []protocol.Vote{{Checkers: []uint32{checker}}}))
+	}
+	database.onVisit = func() {
+		database.onVisit = func() {}
+		requireSuccess(store.PutCertificate(newCertificate(100_000)))
+	}
+	if blocks := requireValue(store.GetVotes(1)); blocks != nil {
+		t.Errorf("the first block has %d of 2 votes, expected no block", len(blocks[0].Votes))
+	}
+}
+
 func TestVotesAccumulateByHeader(t *testing.T) {
 	store := requireValue(Open(storage.NewMemoryDatabase(), network.Chain, NewDefaultRetention()))
 	first, second := newCertificate(1).SealedHeader(), newCertificate(1).SealedHeader()

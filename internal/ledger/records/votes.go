@@ -85,5 +85,8 @@ func (s *Store) GetVotes(height uint64) ([]BlockVotes, error) {
 	if err := errors.Join(err, decodeErr); err != nil {
 		return nil, fmt.Errorf("votes at height %d: %w", height, err)
 	}
+	if height < s.GetFirstVoteHeight() { // The scan may have seen a concurrent pruning in part.
+		return nil, nil
+	}
 	return blocks, nil
 }
