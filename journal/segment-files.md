@@ -22,14 +22,16 @@ Pebble also held the only copy, so the node repaired Pebble's private formats on
 - **The index is derived.** It maps a key to a file, an offset and a checksum, has no write-ahead log, and holds a checkpoint and the list of its segments. A start replays the directories after the checkpoint.
   An index that does not open, fails a checksum or names other files is removed and rebuilt. A truncated manifest is merely an older checkpoint.
 - **The index is never ahead.** The log is synced before Pebble creates a table. So a checkpoint beyond a file's end proves damage, and no power loss causes a rebuild.
-- **Torn or damaged.** A segment is sealed and synced before the next exists, so only the newest can be torn. Each frame names the size that was durable before it, and an empty frame follows each sync.
+- **Torn or damaged.** A segment is sealed and synced before the next gets a frame, so only the newest can be torn. The next file exists before the seal, so a sealed newest segment proves a loss.
+  At first the seal came first, and a start without the index took a missing newest segment for an interrupted rotation, without a report. Each frame names the size that was durable before it, and an empty frame follows each sync.
   Invalid bytes below such a size are damage; the others are cut off. Frames start with a random marker from the file's name, so a reader finds the next one and a memo cannot imitate it.
 - **Damage loses one value**, or one write if the index has to be rebuilt from a damaged directory. It changes `storage.RepairKey`, which starts the block store's scrub and refetch.
+  One changed bit would have cleared an alarm, so it is stored in two writes. A lost segment can take both, and the node then depends on its signing record or its peers' evidence.
 - **Pruning deletes files.** A background scan of the index, limited to 1% of the time, counts each segment's live bytes. Adjacent segments that are seven eighths obsolete, or a quarter if the whole database is, are replaced by one with their live values and deletions, at the same position in the order.
   Counting at each write would need a lookup for each key, and a scan for each range deletion, before a vote's sync. Copying survivors to the log's end would reorder them with deletions.
 - **Zeros ahead.** A sync that extends a file commits the file system's journal. So a write that extends it adds 512 KiB of zeros, or 64 KiB after a large one.
 
-What remains undetected: damage to the last synced write when a power loss has also taken its empty frame, and a newest segment that is truncated or missing while the index is lost or older. Both equal a power loss or an older backup.
+What remains undetected: damage to the last synced write when a power loss has also taken its empty frame, and a newest segment that is truncated while the index is lost or older. Both equal a power loss or an older backup.
 A start verifies the newest segment. Damage in older ones is found when a value is read or copied.
 
 ## Body files
@@ -43,6 +45,7 @@ The copy costs one concurrent write and sync for each block. Its options are in 
 ## Migration
 
 Pebble's files move to `database/legacy/`. Their keys are copied in order, a quarter of a segment at a time, and each batch is synced before Pebble excises its range. Every step can be repeated, and nothing else is written until that directory is renamed.
+Meanwhile `segments/migration-incomplete` exists. Without it, an operator who moved `database/` away after a failed start, as the runbook of 0.3.0 says, got a part of the keys and no report.
 The data directory's version 3 stops earlier releases. Their `--predecessor-data` ignores that file and would have read an empty database, so `database/` also has a marker of a Pebble format that does not exist.
 
 The salvage of damaged tables survives as `pebbledb`, which only the migration and `--predecessor-data` use. Without it, one damaged footer would cost an archive every key in that table's range during its upgrade.

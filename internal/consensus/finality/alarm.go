@@ -12,12 +12,35 @@ import (
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
-const (
-	// alarmKey is the database key of the alarm, which is stored as CBOR.
-	alarmKey = "alarm"
-	// Version 1 lacks MissedDeadline.
-	alarmVersion = 2
-)
+// Version 1 lacks MissedDeadline.
+const alarmVersion = 2
+
+// alarmKeys each map to the alarm in CBOR. The database drops a damaged value, and a node without its alarm would resume.
+var alarmKeys = []string{"alarm", "alarm-copy"}
+
+// readAlarmValue returns the first stored copy of the alarm, or nil.
+func readAlarmValue(database storage.Database) (value []byte, err error) {
+	for _, key := range alarmKeys {
+		if value, err = database.Get([]byte(key)); value != nil || err != nil {
+			break
+		}
+	}
+	return value, err
+}
+
+// writeAlarmValue syncs each missing copy. They are separate writes, because damage may lose a whole write.
+func writeAlarmValue(database storage.Database, value []byte) error {
+	for _, key := range alarmKeys {
+		stored, err := database.Get([]byte(key))
+		if stored == nil && err == nil {
+			err = errors.Join(database.Write(storage.Entry{Key: []byte(key), Value: value}), database.Sync())
+		}
+		if err != nil {
+			return fmt.Errorf("storing the alarm: %w", err)
+		}
+	}
+	return nil
+}
 
 // alarm describes a failure of the stake assumption. Reason is empty if there is none.
 type alarm struct {
@@ -37,7 +60,7 @@ func (t *Tracker) GetAlarm() string { return t.alarm.Reason }
 
 // HasStoredAlarm reports whether database holds an alarm.
 func HasStoredAlarm(database storage.Database) (bool, error) {
-	value, err := database.Get([]byte(alarmKey))
+	value, err := readAlarmValue(database)
 	return value != nil, err
 }
 
@@ -66,13 +89,10 @@ func (t *Tracker) checkConflict(conflict *alarm) bool {
 // storeAlarm syncs conflict. It does not use the loop.
 func (t *Tracker) storeAlarm(conflict *alarm) error {
 	value, err := cbor.Marshal(conflict)
-	if err == nil {
-		err = errors.Join(t.options.Database.Write(storage.Entry{Key: []byte(alarmKey), Value: value}), t.options.Database.Sync())
-	}
 	if err != nil {
-		return fmt.Errorf("storing the alarm: %w", err)
+		return fmt.Errorf("encoding the alarm: %w", err)
 	}
-	return nil
+	return writeAlarmValue(t.options.Database, value)
 }
 
 func (t *Tracker) logAlarm() {
@@ -94,7 +114,7 @@ func (t *Tracker) SendEvidence(peers ...wire.Peer) {
 
 // loadAlarm also compares the stored fraud proofs with the certificates, because a proof is durable before its alarm.
 func (t *Tracker) loadAlarm() error {
-	value, err := t.options.Database.Get([]byte(alarmKey))
+	value, err := readAlarmValue(t.options.Database)
 	if err != nil {
 		return err
 	}
@@ -103,7 +123,7 @@ func (t *Tracker) loadAlarm() error {
 			return fmt.Errorf("%w: the stored alarm is not a record of version 1 to %d", storage.ErrFormat, alarmVersion)
 		}
 		t.logAlarm()
-		return nil
+		return writeAlarmValue(t.options.Database, value)
 	}
 	for _, record := range t.options.Records.ListRecords(0, math.MaxInt, wire.KindSealedFraud) {
 		proof, err := t.options.Records.GetSealedFraudProof(record.Key.Hash)

@@ -31,7 +31,7 @@ type Evidence struct {
 
 // ReadAlarm returns the alarm that database holds, or nil.
 func ReadAlarm(database storage.Database) (*api.Alarm, error) {
-	value, err := database.Get([]byte(alarmKey))
+	value, err := readAlarmValue(database)
 	if value == nil {
 		return nil, err
 	}

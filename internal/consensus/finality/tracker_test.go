@@ -246,6 +246,32 @@ func TestEveryConflictRaisesOneDurableAlarmAndIsNeverServed(t *testing.T) {
 	}
 }
 
+// A database drops a value that fails its checksum.
+func TestAlarmSurvivesTheLossOfAnyOneKeyAtEachRestart(t *testing.T) {
+	f := newFixture(t, true)
+	f.acceptChain(2)
+	f.receiveVoid(blocks[lastNumber])
+	f.scheduler.RunFor(time.Second)
+	f.isOnLoop = false
+	var keys [][]byte
+	if err := f.Scan([]byte("alarm"), []byte("b"), func(key, _ []byte) bool {
+		keys = append(keys, []byte(string(key)))
+		return true
+	}); err != nil || len(keys) == 0 {
+		t.Fatalf("the alarm has the keys %q, and the error is %v", keys, err)
+	}
+	for _, key := range keys {
+		f.isOnLoop = false
+		err := errors.Join(f.Write(storage.Entry{Key: key}), f.Sync())
+		served, readErr := finality.ReadAlarm(f)
+		hasAlarm, checkErr := finality.HasStoredAlarm(f)
+		f.restart()
+		if err := errors.Join(err, readErr, checkErr); err != nil || served == nil || !hasAlarm || f.tracker.GetAlarm() != f.alarms[0] {
+			t.Fatalf("without the key %q, the alarm is %q and is served as %v, with error %v", key, f.tracker.GetAlarm(), served, err)
+		}
+	}
+}
+
 func TestStoredProofAgainstAFinalHeaderIsAnAlarmAtOpen(t *testing.T) {
 	f := newFixture(t, false)
 	f.acceptChain(0)
