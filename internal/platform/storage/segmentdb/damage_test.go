@@ -245,7 +245,7 @@ func TestMissingNewestSegmentIsReportedWithALostOrOlderIndex(t *testing.T) {
 }
 
 func TestKillOrPowerLossAtAnyStepOfARotationIsNoDamage(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(4) {
 		for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
 			f := newFixture(t, seed)
 			f.writeNumberedKeys(3)

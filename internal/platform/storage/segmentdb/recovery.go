@@ -43,7 +43,7 @@ func (d *Database) recoverLog() error {
 	}
 	if err == nil && isActiveDamaged {
 		// Only the newest segment is verified at each start, so the next one does not report this damage again.
-		err = errors.Join(d.rotateLog(), d.reportDamage(active.segment, errDamaged))
+		err = errors.Join(d.rotateLog(), d.reportDamage(active.segment, errors.New("the newest writes are unreadable, or their segments are missing")))
 	}
 	return err
 }
