@@ -45,6 +45,7 @@ The copy costs one concurrent write and sync for each block. Its options are in 
 ## Migration
 
 Pebble's files move to `database/legacy/`. Their keys are copied in order, a quarter of a segment at a time, and each batch is synced before Pebble excises its range. Every step can be repeated, and nothing else is written until that directory is renamed.
+A range ends at a key that was already read. When it ended after the last copied key, a damaged block there made Pebble drop the rest of that table without an error: 13 of 17 keys in the test.
 Meanwhile `segments/migration-incomplete` exists. Without it, an operator who moved `database/` away after a failed start, as the runbook of 0.3.0 says, got a part of the keys and no report.
 The data directory's version 3 stops earlier releases. Their `--predecessor-data` ignores that file and would have read an empty database, so `database/` also has a marker of a Pebble format that does not exist.
 

@@ -141,6 +141,7 @@ func (p *Database) Write(entries ...storage.Entry) error {
 }
 
 // ExciseRange durably deletes the keys in [start, end) except storage.RepairKey, and frees the tables within that range.
+// end must be a key that a Scan has visited: Pebble drops the rest of a table, without an error, if its block at end is damaged.
 func (p *Database) ExciseRange(start, end []byte) error {
 	for _, span := range []pebble.KeyRange{
 		{Start: start, End: []byte(min(string(end), storage.RepairKey))}, {Start: []byte(max(string(start), storage.RepairKey+"\x00")), End: end},

@@ -189,20 +189,22 @@ func (d *Database) moveKeys(legacy *pebbledb.Database) error {
 	return cmp.Or(err, d.Sync())
 }
 
-// copyBatch copies keys from start on. It returns the key after the last one, or nil if no key is left.
+// copyBatch copies keys from start on. It returns the first key that it has read but not copied, or nil if no key is left.
 func (d *Database) copyBatch(legacy *pebbledb.Database, start []byte) (end []byte, err error) {
 	var entries []storage.Entry
 	var batchSize, frameSize int64
 	scanErr := legacy.Scan(start, nil, func(key, value []byte) bool {
+		if batchSize >= d.profile.SegmentSize/batchesPerSegment {
+			end = bytes.Clone(key)
+			return false
+		}
 		size := int64(len(key) + len(value))
 		if frameSize+size > maxCopiedFrameSize {
 			err, entries, frameSize = d.Write(entries...), entries[:0], 0
 		}
 		entries = append(entries, storage.Entry{Key: bytes.Clone(key), Value: append([]byte{}, value...)})
-		if batchSize, frameSize = batchSize+size, frameSize+size; batchSize >= d.profile.SegmentSize/batchesPerSegment {
-			end = append(bytes.Clone(key), 0)
-		}
-		return err == nil && end == nil
+		batchSize, frameSize = batchSize+size, frameSize+size
+		return err == nil
 	})
 	return end, cmp.Or(scanErr, err, d.Write(entries...))
 }

@@ -156,3 +156,25 @@ func TestInterruptedMigrationIsRefusedWithoutItsLegacyDirectory(t *testing.T) {
 	f.requireLatestVersion()
 	f.check(f.Close())
 }
+
+// Pebble's Excise drops the rest of a table if the first block after the excised range is unreadable.
+func TestDamagedBlockAfterAMigrationBatchLosesNoOther(t *testing.T) {
+	f := newLegacyFixture(t, 1, 5000)
+	// A start compacts the tables, and the next one then reads no data block.
+	for range 2 {
+		legacy, err := pebbledb.Open(f.indexDisk, testPath, legacyProfile, slog.New(slog.DiscardHandler))
+		f.check(err)
+		f.check(legacy.Close())
+	}
+	for _, path := range f.listFiles(testPath, ".sst") {
+		content := f.readFile(path)
+		if offset := bytes.Index(content, []byte(f.getModel()[string(getNumberedKey(4))])); offset >= 0 {
+			content[offset] ^= 1
+			f.replaceFile(path, content)
+		}
+	}
+	if f.open(); f.countLostKeys() != 1 {
+		t.Errorf("%d keys are lost, expected 1", f.countLostKeys())
+	}
+	f.check(f.Close())
+}
