@@ -137,6 +137,31 @@ func TestLeavesFallBackFromAFaultyActiveHostAndThenLeaveIt(t *testing.T) {
 	}
 }
 
+// No producer pushes a bucket to an assigned leaf, so a wait for one would only delay votes and fraud proofs.
+func TestLeafPullsAtOnceAfterAFallbackRequest(t *testing.T) {
+	for name, isForwarded := range map[string]func(wire.Message) bool{
+		"drops everything": func(wire.Message) bool { return false },
+		"drops buckets":    func(message wire.Message) bool { _, isBucket := message.(*wire.LeafBucket); return !isBucket },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startAttachedNetwork(t, nil)
+			faulty := n.getBusiestHost()
+			n.edit = func(entry envelope) bool { return entry.sender != faulty.peer || isForwarded(entry.message) }
+			n.submitTransfers(0)
+			n.waitUntil(2*time.Second, "a fallback request", func() bool { return countPayloads[wire.MissingVote](n.network, nil) > 0 })
+			n.scheduler.RunFor(100 * time.Millisecond)
+			for _, request := range n.sent {
+				if _, isRequest := request.message.(*wire.MissingVote); isRequest && !slices.ContainsFunc(n.sent, func(entry envelope) bool {
+					_, isVote := byzantine.DecodePayload(entry.message).(*wire.Vote)
+					return isVote && entry.sender == request.receiver
+				}) {
+					t.Errorf("leaf %d has not voted 100 ms after the first fallback request", request.receiver)
+				}
+			}
+		})
+	}
+}
+
 // A producer never verifies these aggregates, because no tally needs them.
 func TestLeavesLeaveAnActiveHostWhoseAggregatesNeverCount(t *testing.T) {
 	for name, buildClaim := range map[string]func(wire.AggregateVote) wire.Message{

@@ -131,7 +131,9 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 		IsReachable: h.observer.IsReachable, MaxClockLag: e.GetCurrentEpoch().MaxClockDrift(),
 	}, finalNumber)
 	h.relay = relay.NewReceiver(relay.Options{Chain: e.Chain, Directory: e.Directory, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Random: e.Random})
-	h.attachment = attachment.New(attachment.Options{Environment: e, NodeKey: h.options.NodeKey, Fetch: h.relay.Fetch, IsDecided: h.finality.IsDecided})
+	h.attachment = attachment.New(attachment.Options{
+		Environment: e, NodeKey: h.options.NodeKey, Fetch: h.relay.Fetch, FetchOverdue: h.relay.FetchOverdue, IsDecided: h.finality.IsDecided,
+	})
 	h.relay.Homes.IsAttached = h.attachment.IsAttached
 	h.gossip = gossip.New(gossip.Options{
 		Chain: e.Chain, Directory: e.Directory, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Records: records, Random: e.Random, Logger: e.Logger, OnFatal: e.Fail,

@@ -21,8 +21,8 @@ type Options struct {
 	*environment.Environment
 	// NodeKey signs a leaf's attachments.
 	NodeKey protocol.PrivateKey
-	// Fetch obtains a bucket from the producers and their relays.
-	Fetch FetchFunc
+	// Fetch obtains a bucket from the producers and their relays. FetchOverdue does not wait for a push.
+	Fetch, FetchOverdue FetchFunc
 	// IsDecided reports whether a height is known to be final or void.
 	IsDecided func(height uint64) bool
 }

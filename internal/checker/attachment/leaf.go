@@ -49,6 +49,8 @@ type blockRecord struct {
 	openTime, voteTime time.Duration
 	// isDirect is set once buckets come from the relay, and votes go to the producers too.
 	isDirect bool
+	// isOverdue is set by a producer's fallback request. That producer has assigned the leaf, and so pushes it no bucket.
+	isOverdue bool
 	// isCounted is false for a block that may precede the attachment's effect.
 	isCounted, isMissed bool
 	// hasRequest and hasBucket record what the active host has delivered.
@@ -121,8 +123,9 @@ func (l *leaf) expireRecord(record *blockRecord) {
 	record.block, record.fetches = nil, nil
 }
 
-func (l *leaf) requestVote(block *blocks.Block, _ wire.Peer, _ protocol.ListSet) {
-	if record := l.findRecord(block.Hash); record != nil && !record.isDirect {
+// requestVote credits the active host only with a delegated request, since any other may have taken another path.
+func (l *leaf) requestVote(block *blocks.Block, producer wire.Peer, _ protocol.ListSet) {
+	if record := l.findRecord(block.Hash); record != nil && !record.isDirect && !slices.Contains(l.directHashes[producer], block.Hash) {
 		record.hasRequest = true
 	}
 }
@@ -136,9 +139,17 @@ func (l *leaf) FetchBucket(header *protocol.Header, committees *protocol.Committ
 	}
 	fetch := &leafFetch{bucket: bucket, isSource: isSource, callback: callback}
 	if record.fetches = append(record.fetches, fetch); record.isDirect {
-		l.Fetch(header, committees, bucket, isSource, fetch.deliverBucket)
+		l.fetchFromRelay(record, fetch)
 	}
 	l.matchBuckets(record)
+}
+
+func (l *leaf) fetchFromRelay(record *blockRecord, fetch *leafFetch) {
+	fetchBucket := l.Fetch
+	if record.isOverdue {
+		fetchBucket = l.FetchOverdue
+	}
+	fetchBucket(&record.block.Sealed.Header, record.block.Committees, fetch.bucket, fetch.isSource, fetch.deliverBucket)
 }
 
 // matchBuckets checks the active host's buckets that the block's fetches await.
@@ -215,7 +226,7 @@ func (l *leaf) switchToDirect(record *blockRecord) {
 	}
 	for _, fetch := range record.fetches {
 		if fetch.callback != nil {
-			l.Fetch(&block.Sealed.Header, block.Committees, fetch.bucket, fetch.isSource, fetch.deliverBucket)
+			l.fetchFromRelay(record, fetch)
 		}
 	}
 	for _, answer := range answers {
@@ -260,6 +271,7 @@ func (l *leaf) handleMissingVote(message *wire.MissingVote) {
 		return
 	}
 	record := l.openRecord(message.HeaderHash)
+	record.isOverdue = true
 	l.switchToDirect(record)
 	// Otherwise the leaf itself is late.
 	isHostLate := !record.hasRequest || !record.hasBucket || record.voteTime != 0 && l.Loop.Elapsed()-record.voteTime >= aggregationAllowance

@@ -98,6 +98,12 @@ func (r *Receiver) Fetch(header *protocol.Header, committees *protocol.Committee
 	}
 }
 
+// FetchOverdue is Fetch for a block that no producer pushes to this host, so its manifest is pulled without a timeout.
+func (r *Receiver) FetchOverdue(header *protocol.Header, committees *protocol.Committees, bucket uint32, isSource func(producer wire.Peer) bool, callback func(*protocol.BucketData)) {
+	r.openBlock(header, committees).manifestPulls.isOverdue = true
+	r.Fetch(header, committees, bucket, isSource, callback)
+}
+
 func (r *Receiver) openBlock(header *protocol.Header, committees *protocol.Committees) *incomingBlock {
 	if index := slices.IndexFunc(r.blocks, func(block *incomingBlock) bool { return !block.isReleased && block.header == *header }); index >= 0 {
 		return r.blocks[index]

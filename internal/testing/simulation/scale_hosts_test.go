@@ -45,6 +45,9 @@ func newScaleHost(n *scaleNetwork, peer wire.Peer, loop eventloop.Loop, network 
 		Fetch: func(header *protocol.Header, committees *protocol.Committees, bucket uint32, isSource func(wire.Peer) bool, callback func(*protocol.BucketData)) {
 			h.getRelay().Fetch(header, committees, bucket, isSource, callback)
 		},
+		FetchOverdue: func(header *protocol.Header, committees *protocol.Committees, bucket uint32, isSource func(wire.Peer) bool, callback func(*protocol.BucketData)) {
+			h.getRelay().FetchOverdue(header, committees, bucket, isSource, callback)
+		},
 	})
 	h.worker = attachment.WrapWorker(h.role, h)
 	loop.After(n.scheduler.DrawDuration(0, 100*time.Millisecond), h.tick)
