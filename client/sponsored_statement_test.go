@@ -7,6 +7,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
@@ -44,4 +45,17 @@ func TestWatchOfASponsorContinuesAfterItsFees(t *testing.T) {
 	f.AddBlock(f.NewSponsoredTransfer(3, 1, 5, 0, merchantIndex, 7), f.NewTransfer(0, merchantIndex, 2, 1))
 	f.AddBlock(f.NewSponsoredTransfer(3, 1, 5, 1, merchantIndex, 99), f.NewTransfer(0, merchantIndex, 3, 2))
 	f.requireAmounts(amounts, 2, 3)
+}
+
+func TestKnownBugOmittedSponsoredFeeHidesAnEqualCredit(t *testing.T) {
+	f := newVersion3Fixture(t)
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 50, 0), f.NewTransfer(0, merchantIndex, 7, 1), f.NewSponsoredTransfer(3, 1, 5, 0, merchantIndex, 7))
+	testapi.SetBehavior(editHistory(func(list *api.TransactionList) { omitResult(list, 0); omitResult(list, 0) }), f.Producers...)
+	statement, err := f.openClient().GetStatement(f.ctx, merchant, client.StatementOptions{})
+	f.requireSuccess(err)
+	var violation error
+	if statement.IsComplete && len(statement.ListIncoming()) != 2 {
+		violation = errors.New("the complete statement lacks a credit of 7")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -123,4 +124,21 @@ func TestEverySelectedSponsoredTransferPaysItsWholeFee(t *testing.T) {
 	if sponsoredCount < 60 {
 		t.Errorf("%d sponsored transfers are selected, expected at least 60", sponsoredCount)
 	}
+}
+
+func TestKnownBugSponsorThatDrainsItselfKeepsItsFeeLevelForABlock(t *testing.T) {
+	const sponsor, fee = 9, 1 << 30
+	c, drain := newChain(NewConfig(100), 4), makeTransfer(sponsor, 0, 0)
+	c.setAccount(sponsor, fee, 0)
+	drain.Amount = fee
+	for _, transfer := range []protocol.Transfer{makeSponsoredTransfer(1, sponsor, 0, fee), drain} {
+		if err := c.submit(transfer); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var violation error
+	if len(c.selectNext(10)) == 1 && c.pool.executableCounts.countAhead(fee) > 0 {
+		violation = errors.New("a transfer that no block selects counts as backlog for lower fees")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
