@@ -50,6 +50,9 @@ var scriptedBugs = []scriptedBug{
 	{"first_share_only", "producer", "TestSecondShareOfAProducerCompletesTheSeal", []patch{{
 		"internal/producer/sealing/sealer.go", "maxSharesPerProducer = 2", "maxSharesPerProducer = 1",
 	}}},
+	{"superseded_reservation_is_sent", "producer", "TestPowerLossAfterThePrecommitsDoesNotSendTheReservation", []patch{{
+		"internal/producer/agreement/outbox.go", "return isFirstPrecommit(message, true)", "return false",
+	}}},
 	{"parent_hash_unsigned", "producer", "TestVotesForDiscardedChildDoNotCountOnTheOlderParent", []patch{{
 		"protocol/messages.go", "append(encodeUint64(instance.Height), instance.ParentHash[:]...)", "encodeUint64(instance.Height)",
 	}}},
