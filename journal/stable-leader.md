@@ -92,3 +92,18 @@ The gain is in the tail under faults. The receipt p99 with the slow producer sti
 - **The timeout follows the probes.** When every link went from 2 to 300 ms, rotation lost three rounds at one height, and this design at first four at two heights, which failed a test.
   With twice the quorum's response delay as a lower bound it loses none. That replaced the reset of all samples after many failed rounds.
 - Probes at a random spacing missed a lag of 150 ms in half of the phases of a 1 s block. With blocks over 100 ms, every heartbeat to all producers is now a probe.
+- **The timeout follows the own validation time.** One leader holds 3 of the 15 samples, and slow jobs do not delay probes. So when every job suddenly became slow, round 0 failed at each height until three leaders had proposed.
+  The timeout is now at least four times this producer's time to execute and sync the last block. A leader can raise that only with real work, and for one height.
+
+  Simulated time, 8 producers, 50 ms blocks, one seed. The figures are final blocks / failed rounds in the 6 s after each job starts to take between half of the given time and all of it.
+
+  | Job time, ms | 30 | 50 | 80 | 120 |
+  |---|---|---|---|---|
+  | Rotation (c6f1c7b) | 36 / 0 | 14 / 6 | 10 / 5 | 6 / 5 |
+  | Stable leader | 35 / 2 | 14 / 14 | 7 / 13 | 4 / 10 |
+  | Extending the timeout while the leader's selection executes | 36 / 1 | 11 / 12 | 6 / 11 | 4 / 8 |
+  | A sample for each timed-out leader, with which false nominations could raise the timeout | 31 / 4 | 16 / 7 | 11 / 6 | 4 / 9 |
+  | **The own validation time** | 36 / 1 | 22 / 1 | 13 / 2 | 9 / 2 |
+
+  Real processes showed no gain. With 20 ms blocks, one core for each producer and a sudden 35,000 transfers/s for 6 s, on an overloaded machine, eight alternating runs had a receipt p99 of 0.5 to 10.7 s before (median 5.3)
+  and 0.9 to 12.8 s after (median 7.1). Two runs of c6f1c7b had 15.0 and 16.2 s. A later round still builds a new block, even if the late one has been validated.

@@ -24,6 +24,13 @@ func (n *network) recordProposals() map[uint64]wire.OrderingMessage {
 	return proposals
 }
 
+func countFailedRounds(proposals map[uint64]wire.OrderingMessage) (count int32) {
+	for _, proposal := range proposals {
+		count += proposal.Round
+	}
+	return count
+}
+
 func TestRemoteProducerLeadsOnlyItsTurn(t *testing.T) {
 	n := newNetwork(t, 4, useTermsOfFiveHeights)
 	n.links.ExtraDelay = func(sender, receiver wire.Peer, _ wire.Message) time.Duration {
@@ -50,12 +57,23 @@ func TestPausedLeaderCostsOneRound(t *testing.T) {
 	n.nodes[n.getLeader()].loop.Pause()
 	n.waitForBlocks(30, 4*time.Second)
 	n.checkGaps(7, 0, 200*time.Millisecond)
-	failedRoundCount := int32(0)
-	for _, proposal := range proposals {
-		failedRoundCount += proposal.Round
-	}
-	if failedRoundCount != 1 {
+	if failedRoundCount := countFailedRounds(proposals); failedRoundCount != 1 {
 		t.Errorf("%d rounds failed, expected 1", failedRoundCount)
+	}
+}
+
+// Slow jobs do not delay probes, and one leader has too few samples to move the median of the proposal delays.
+func TestSuddenlySlowJobsCostOneRound(t *testing.T) {
+	n := newNetwork(t, 8, func(options *testchain.Options) { options.BlockIntervalMS = 50 })
+	proposals := n.recordProposals()
+	n.startAll()
+	n.waitForBlocks(32, 4*time.Second)
+	for _, machine := range n.getProducers() {
+		machine.loop.MinWorkDelay, machine.loop.MaxWorkDelay = 30*time.Millisecond, 40*time.Millisecond
+	}
+	n.waitForBlocks(10, 10*time.Second)
+	if failedRoundCount := countFailedRounds(proposals); failedRoundCount > 1 {
+		t.Errorf("%d rounds failed, expected at most 1", failedRoundCount)
 	}
 }
 

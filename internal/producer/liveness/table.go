@@ -21,8 +21,9 @@ type Table struct {
 	*environment.Environment
 	// peers is indexed by handle.
 	peers []peerState
-	// proposalDelays and sealDelays determine timeout.
+	// proposalDelays, sealDelays and validationTime determine timeout.
 	proposalDelays, sealDelays delayWindow
+	validationTime             time.Duration
 	timeout, maxTimeout        time.Duration
 	// probes holds those of the last probeWindow, oldest first. nextProbeTime is a value of Loop.Elapsed.
 	probes        []probe

@@ -11,8 +11,8 @@ import (
 // move. It is at least minTimeout, and 1/timeoutFactor block intervals.
 // It is also at least orderingPercent of the median time to a seal. When blocks follow each other without a pause, most
 // proposals arrive almost at once, and only that time shows how late a distant leader starts and how far it sends.
-// Medians follow a sudden rise of latency or load only after many heights, so it is at least responseFactor times the response
-// delay of the fastest quorum too.
+// Medians follow a sudden rise only after several terms, so two local measurements are lower bounds too: for latency, responseFactor
+// times the response delay of the fastest quorum, and for load, timeoutFactor times this producer's own time to validate the last block.
 const (
 	orderingPercent = 150
 	timeoutFactor   = 4
@@ -65,10 +65,18 @@ func (t *Table) ObserveProposal(leader wire.Peer, delay time.Duration) (isLate b
 	return isLate
 }
 
+// ObserveValidation records how long this producer took to execute and sync a valid block. duration must exclude
+// every wait for another producer, which a faulty leader could extend.
+func (t *Table) ObserveValidation(duration time.Duration) {
+	t.validationTime = duration
+	t.updateTimeout()
+}
+
 // updateTimeout keeps the initial timeout until the first proposal.
 func (t *Table) updateTimeout() {
 	if len(t.proposalDelays) > 0 {
-		measured := max(timeoutFactor*t.proposalDelays.getMedian(), t.sealDelays.getMedian()*orderingPercent/100, responseFactor*t.computeQuorumDelay(t.getResponseDelay))
+		proposalDelay := max(t.proposalDelays.getMedian(), t.validationTime)
+		measured := max(timeoutFactor*proposalDelay, t.sealDelays.getMedian()*orderingPercent/100, responseFactor*t.computeQuorumDelay(t.getResponseDelay))
 		t.timeout = min(max(measured, minTimeout, t.GetCurrentEpoch().BlockInterval()/timeoutFactor), t.maxTimeout)
 	}
 }

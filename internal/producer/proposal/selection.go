@@ -53,6 +53,8 @@ type selection struct {
 	input     BlockInput
 	execution *state.Execution
 	err       error
+	// executionTime includes the wait for a worker.
+	executionTime time.Duration
 }
 
 func (x *selection) setPhase(phase selectionPhase) {
@@ -105,9 +107,13 @@ func (s *Candidates) runResolutionStep(x *selection, step func()) {
 		x.entries, x.input = nil, s.newBlockInput(transfers, ids, x.endIndexes, x.message.Listed)
 		x.input.Unverified = x.unverified
 		return func() {
+			startTime := s.Loop.Elapsed()
 			s.Loop.Go(func() func() {
 				x.execution, x.err = s.Policy.ExecuteBlock(x.input)
-				return func() { x.setPhase(selectionExecuted) }
+				return func() {
+					x.executionTime = s.Loop.Elapsed() - startTime
+					x.setPhase(selectionExecuted)
+				}
 			})
 			x.setPhase(selectionExecuting)
 		}

@@ -144,12 +144,18 @@ func (s *Candidates) storeBody(body *blockstore.Body, onDurable func()) {
 func (s *Candidates) executeAndStore(c *candidate, v *validation) {
 	var block *ledger.Block
 	var err error
+	startTime := s.Loop.Elapsed()
 	finish := eventloop.NewJoin(2, func() {
 		if err != nil {
 			s.rejectBody(c, v, err)
-		} else {
-			s.acceptCandidate(c, block)
+			return
 		}
+		duration := s.Loop.Elapsed() - startTime
+		if v.selection != nil {
+			duration = max(duration, v.selection.executionTime)
+		}
+		s.Liveness.ObserveValidation(duration)
+		s.acceptCandidate(c, block)
 	})
 	isNamedVerified := s.IsCertificateVerified(v.body.Header.ParentCertificateHash)
 	s.storeBody(v.body, finish)
