@@ -9,7 +9,7 @@ package protocol
 const Version = 1
 
 // MaxRulesVersion is the highest value of Parameters.GetVersion.
-const MaxRulesVersion = 2
+const MaxRulesVersion = Version3
 
 // Quorum returns the smallest count that is more than two thirds of memberCount.
 func Quorum(memberCount int) int { return 2*memberCount/3 + 1 }
