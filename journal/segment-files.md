@@ -41,14 +41,14 @@ Without it, finality halted if every producer with a decided block that no host 
 The tests, the simulation's script and the model had been changed to lose only the index, so they hid the weaker guarantee. They lose the whole block store again.
 
 The copy costs one concurrent write and sync for each block. Its options are in that entry: the cheaper ones halt, risk a second seal, or only move the sync.
-With 4 producers and 1 host on shared cores, 1 s blocks and `bucketchain bench --rate 5000 --duration 12s`, in two alternating runs (db291f55 against e5d9a250):
+With 4 producers and 1 host on shared cores, `bucketchain bench --rate 5000 --duration 12s`, and 1 s blocks whose one bucket held about 3,100 transfers, in two alternating runs (db291f55 against e5d9a250):
 
 | | Without body files | With them |
 |---|---|---|
 | A producer's `write_bytes` for a transfer | 205; 205 | 371; 373 |
 | The ordering stage's p50, ms | 10.0; 6.9 | 11.6; 7.2 |
 
-So the guarantee costs 167 bytes a transfer, which computes to 33 MB/s at 200,000 transfers a second. The difference in latency is within the noise. Full blocks were not measured.
+So the guarantee costs 167 bytes a transfer, which computes to 33 MB/s at 200,000 transfers a second. The difference in latency is within the noise. Larger blocks were not measured.
 
 ## Migration
 
