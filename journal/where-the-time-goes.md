@@ -195,3 +195,5 @@ and a later, larger one was decided, of 10,000 and then 24,533 transfers. So a r
 ## After overlapped execution, the stable leader, early buckets and segment files
 
 **Question.** What do these four gain at 995 hosts, on protocol version 3? The relay's model says that a machine's tunnel, which its hosts share, caps the rate at 120,000 to 150,000/s with 8 hosts a machine. Do five a machine carry more?
+
+**Second question.** A bug in the gateways spoiled that run's rows for phones ([load-shedding.md](load-shedding.md)). Is it gone, and is the commit faster than c6f1c7b on one set of machines?
