@@ -197,3 +197,64 @@ and a later, larger one was decided, of 10,000 and then 24,533 transfers. So a r
 **Question.** What do these four gain at 995 hosts, on protocol version 3? The relay's model says that a machine's tunnel, which its hosts share, caps the rate at 120,000 to 150,000/s with 8 hosts a machine. Do five a machine carry more?
 
 **Second question.** A bug in the gateways spoiled that run's rows for phones ([load-shedding.md](load-shedding.md)). Is it gone, and is the commit faster than c6f1c7b on one set of machines?
+
+### Throughput
+
+Commit 414cc43f with `full-size-small-machines.json`, on protocol version 3, in batches. One run each of 12 to 18 s, unaudited, in this order on two networks. No answer was wrong, and hypervisors took at most 4% of a producer's time.
+
+| | `lan`, 1 s, 80,000/s (first load) | The same, 140,000/s | The same, 200,000/s | `lan`, 100 ms, 60,000/s | The same, 120,000/s | `regional`, 50 ms, 50,000/s |
+|---|---|---|---|---|---|---|
+| Receipt p50 / p99 | 2,621 / 4,006 | 5,702; 31% refused or none in 8 s | 7,602; 48% | 536 / 836 | 5,562; 33% | 380 / 542 |
+| Limit of the p99, counted as above | About 1,350 | 1,600 | 1,800 | 130 | 160 | 115 |
+| Receipts in time, for each second of load | 80,000 | 96,900 | 103,400 | 60,000 | 80,600 | 50,000 |
+| Median block; time between blocks | 78,209; 1,000 | 108,675; 1,000 | 125,766; 1,000 | 10,517; 175 | 46,878; 602 | 5,900; 120 |
+| **Half / 90% / last machine** | | | | | | |
+| The leader has built | 168 | 225 | 218 | 45 | 163 | 25 |
+| Producers have validated | 537 / 820 / 820 | 393 / 857 / 857 | 456 / 673 / 673 | 91 / 154 / 154 | 384 / 869 / 869 | 59 / 82 / 82 |
+| Hosts have the header | 647 / 669 / 818 | 502 / 528 / 739 | 669 / 694 / 827 | 135 / 162 / 288 | 593 / 615 / 769 | 123 / 140 / 282 |
+| Hosts have their buckets | 1,078 / 1,161 / 1,399 | 934 / 1,014 / 1,354 | 1,151 / 1,223 / 1,776 | 284 / 328 / 483 | 794 / 841 / 1,107 | 185 / 211 / 388 |
+| Hosts have voted | 1,132 / 1,254 / 1,540 | 1,035 / 1,183 / 1,530 | 1,245 / 1,430 / 1,936 | 288 / 335 / 475 | 829 / 888 / 1,410 | 192 / 218 / 363 |
+| Producers have the certificate | 1,212 / 1,222 / 1,222 | 1,101 / 1,112 / 1,112 | 1,313 / 1,344 / 1,344 | 331 / 348 / 348 | 912 / 1,035 / 1,035 | 229 / 241 / 241 |
+| The first 90% of the hosts, header to vote; its CPU time | 474; 218 | 493; 239 | 554; 277 | 127; 52 | 238; 87 | 65; 33 |
+| Producers' machines, % user / kernel / idle | 32 / 37 / 31 | 40 / 29 / 30 | 43 / 28 / 27 | 35 / 28 / 33 | 40 / 34 / 24 | 33 / 30 / 35 |
+| Hosts' machines | 18 / 21 / 59 | 20 / 17 / 61 | 22 / 17 / 60 | 28 / 22 / 45 | 22 / 16 / 59 | 29 / 22 / 45 |
+
+**The relay is no longer the cap.** A block of 125,766 reaches half of the hosts 482 ms after the header, where one of 81,585 took 793. That mixes the code's gain with five hosts a machine, so it supports the tunnel's model without isolating it.
+
+**The producers are the cap now.** Their machines are 70 to 76% busy. Single blocks held up to 197,362, but some took the leader 600 to 1,000 ms to build, and gaps reached 2.8 s.
+Each producer also fetched 130,000 to 190,000 transfers that its mempool lacked, and refused 430,000 to 610,000. So under overload the mempools differ, and a proposal waits for a fetch and its signatures, which overlap does not hide.
+The last tenth of the hosts use 40% more CPU time and finish their verification 120 to 155 ms later.
+
+**At 100 ms and 120,000/s the result is worse than before**: 67% in time, against 96% for fa16ae2 on other machines. The cause is not known. The backlog bound then refused sustainable bursts, which was fixed afterwards ([backlog-by-final-rate.md](backlog-by-final-rate.md)) and not run again at this size.
+With 1 s blocks, 15 to 18% of the transfers timed out in place of a prompt refusal.
+
+### Latency
+
+Commit db291f55 alternated with c6f1c7b (new, old, new) on one set of machines with `full-size.json`, protocol version 2, `regional` links and 50 ms blocks. Each load was 13 s of phones. No transfer was refused, timed out or answered wrongly.
+
+| | 5,000/s: new; new | c6f1c7b | 20,000/s: new; new | c6f1c7b |
+|---|---|---|---|---|
+| Receipt p50 | 208; 214 | 213 | 256; 246 | 325 |
+| P99 of the worst 10 s (limit 100) | 302; 326 | 317 | 369; 380 | 510 |
+| Time between blocks | 74; 77 | 77 | 88; 81 | 104 |
+| **Half / 90% / last machine; of the second new run** | | | | |
+| Producers have validated | 38 / 53 / 53 | 34 / 47 / 47 | 37 / 47 / 47 | 53 / 72 / 72 |
+| Producers have the seal | 82 / 87 / 87 | 76 / 81 / 81 | 82 / 88 / 88 | 95 / 102 / 102 |
+| Hosts have their buckets | 96 / 115 / 217 | 100 / 120 / 192 | 113 / 140 / 262 | 152 / 185 / 411 |
+| Hosts have voted | 100 / 121 / 218 | 104 / 126 / 236 | 118 / 144 / 258 | 157 / 188 / 367 |
+| Producers have the certificate | 134 / 144 / 144 | 130 / 139 / 139 | 150 / 156 / 156 | 197 / 202 / 202 |
+| The first 90% of the hosts, header to vote; its CPU time | 11; 7 | 20; 9 | 24; 14 | 55; 21 |
+| Idle %, producers' and hosts' machines | 49, 72 | 47, 69 | 43, 61 | 41, 57 |
+
+| Fault, new commit, one run | Receipt p50; p99 of the worst 10 s | Earlier | Target |
+|---|---|---|---|
+| A producer paused 30% of the time, 5,000/s | 261; 574 | 1,012 at 20,000/s | 300 |
+| A site paused, 20,000/s | 404; 1,067, and the slowest 2,019 | 791 at 5,000/s | 550 |
+| A producer killed and 30% of the hosts paused, 20,000/s | 644; 1,362 | 1,335 in batches | 500 |
+
+**At 20,000/s the gain is 130 ms, most of it the relay's.** One producer lost 22% of its time in the first new run, and the p99 did not show it. Half of the last tenth of the hosts are in the remote site.
+
+**At 5,000/s nothing was gained, and the stable leader's prediction was wrong at this size.** The seal takes 82 ms here and 57 to 61 with 30 hosts. A producer sends 335 Mbit/s in 104,000 TCP segments a second at either rate, which is 3.2 MB a block, or 26 KB for each host at its home.
+That is about the size of a certificate, and the ordering messages of the next block share the machine's tunnel with it. Socket priorities do not reach that queue. The next step is to send certificates through relays, or to make them smaller.
+
+With the paused producer, finality has a p99 of 189, so the other 350 ms are on the way in or out: a gateway waited up to 544 ms for a block. With 30% of the hosts paused, the time from the median vote to the certificate is 137 ms, as before.
