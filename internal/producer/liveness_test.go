@@ -43,6 +43,29 @@ func TestShortIntervalHasNoDriftOnSlowLinks(t *testing.T) {
 	n.setRoundTrip(30 * time.Millisecond)
 	n.startAll()
 	n.waitForBlocks(12, 2*time.Second)
+	lastNumber := n.getFinalNumber()
+	n.waitUntilReady(0, time.Second)
+	for number := uint64(4); number <= lastNumber; number++ {
+		parent, err := n.nodes[0].records.GetCertificate(number - 1)
+		n.check(err)
+		child, err := n.nodes[0].records.GetCertificate(number)
+		n.check(err)
+		if intervalMS := child.Header.TimestampMS - parent.Header.TimestampMS; intervalMS != 100 {
+			t.Errorf("number %d starts %d ms after its parent, expected 100", number, intervalMS)
+		}
+	}
+}
+
+// Link and job delays are constant, at the mean of their usual ranges. Random ones alone give the gap between
+// final blocks a standard deviation of 2 ms.
+func TestShortIntervalHasRegularFinalityOnSlowLinks(t *testing.T) {
+	n := newNetwork(t, 4, func(options *testchain.Options) { options.BlockIntervalMS = 100 })
+	n.links.MinDelay, n.links.MaxDelay = 16*time.Millisecond, 16*time.Millisecond
+	n.startAll()
+	for _, machine := range n.nodes {
+		machine.loop.MinWorkDelay, machine.loop.MaxWorkDelay = time.Millisecond, time.Millisecond
+	}
+	n.waitForBlocks(12, 2*time.Second)
 	n.checkGaps(3, 95*time.Millisecond, 105*time.Millisecond)
 }
 
