@@ -99,6 +99,8 @@ to the next final block rose from about 1,300 ms to 1,977 and 2,211, against a l
 Two alternating pairs of `faulty-mesh-hosts` had a median finality of 608 and 629 ms on the old build and 325 and 319 on the new, and a receipt p99 of 1,800 and 1,829 against 1,696 and 1,716.
 Two other runs of the new build had a p99 of 2,310 and 2,617, against the limit of 3,000. Their slowest blocks took 1,406 and 1,709 ms to finality, for a cause that was not traced.
 
+[Later runs on 32 idle cores](leaf-scenarios-on-32-cores.md) passed all of these.
+
 ## Not done
 
 - Lists, approvals, clock queries and recovery still address every host. `pool.Sum` and `Signatures.AddAggregate` take any message, and void votes use them.

@@ -56,6 +56,6 @@ ms from send to list, the slowest of ten wallets, on 16 cores of an AMD EPYC vir
 | `--leaf-hosts 130 --checkers 140 --buckets 4 --producers 4`, alternating | 1,961, 1,479, 1,061 | 1,182, 1,171, 1,286 |
 
 With all changes and with [active hosts](active-hosts.md), the default size took 3,374 ms and the reduced one 1,065 and 1,868. `list-flood` had 16.7 lists a period.
-No run had 32 cores.
+[Later runs](leaf-scenarios-on-32-cores.md) had 32 cores.
 
 In the traced run at the default size, all 14 proposals were confirmed, and the slowest was certified in 1,282 ms. It still misses the limit on half of its cores.
