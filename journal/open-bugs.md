@@ -9,11 +9,16 @@ The [known issues](../docs/known-issues.md) list each open cause with its expect
 - Replacing every host's disk removes the buckets that a recent backup needs, without a warning.
 - By reading, after a halt that is longer than `bucket_retention_minutes`, the next block expires the buckets that a recent backup needs.
 - A batch row that has an unquoted thousands separator and also lacks its ID is misread ([csv-rows-misread.md](csv-rows-misread.md)).
-- `findVoidEpoch` takes the latest epoch for a void whose parent is unknown. That is unsafe once a node has two epochs ([epoch-seams.md](epoch-seams.md)).
+- A newest segment that is truncated while its index is lost looks like an older backup: the node fetches the blocks again and reports nothing. One lost segment can hold both copies of an alarm ([segment-files.md](segment-files.md)).
+- By reading, a migration from Pebble may still drop undamaged keys where a range deletion hides a damaged block.
 - A rolled-back signing record together with two seals, a stop statement, a captured committee, and the loss of all producers' disks within a height are outside every simulated seed.
 
 ### Could halt, hang or refuse
 
+- At full size, 100 ms blocks at 120,000/s did worse than before, and under overload many transfers time out unrefused ([where-the-time-goes.md](where-the-time-goes.md)).
+- Slow leaders that hold the first terms after a start keep the round timeout high. By reading, `handleValidity` can credit a late block of round 0 to the leader of round 1 ([stable-leader.md](stable-leader.md)).
+- A restarted mesh host accepts leaves before producers use it, and some leaves then avoid it for a minute ([active-hosts.md](active-hosts.md)).
+- By reading, a snapshot of an epoch whose state the node has skipped may be refused, and the fault scenarios' observer retries a false epoch proof without reporting it.
 - A gateway at three times its capacity lets many phones time out unrefused, probably in the kernel's accept queue. Over HTTPS a shed connection is only closed.
 - The Go `SendBatch` still resubmits after a partial refusal, and only `bench` uses `stream=true`. `bench` waits until its timeout for another client's unfunded transfers.
 - By reading, a leader with a slow clock causes brief refusals of reads at intervals above about 3 s, and a command's last error message can block on a full standard error.

@@ -205,7 +205,7 @@ Commit 414cc43f with `full-size-small-machines.json`, on protocol version 3, in 
 | | `lan`, 1 s, 80,000/s (first load) | The same, 140,000/s | The same, 200,000/s | `lan`, 100 ms, 60,000/s | The same, 120,000/s | `regional`, 50 ms, 50,000/s |
 |---|---|---|---|---|---|---|
 | Receipt p50 / p99 | 2,621 / 4,006 | 5,702; 31% refused or none in 8 s | 7,602; 48% | 536 / 836 | 5,562; 33% | 380 / 542 |
-| Limit of the p99, counted as above | About 1,350 | 1,600 | 1,800 | 130 | 160 | 115 |
+| Limit of the p99, counted as above | About 1,320 | 1,560 | 1,800 | 125 | 150 | 110 |
 | Receipts in time, for each second of load | 80,000 | 96,900 | 103,400 | 60,000 | 80,600 | 50,000 |
 | Median block; time between blocks | 78,209; 1,000 | 108,675; 1,000 | 125,766; 1,000 | 10,517; 175 | 46,878; 602 | 5,900; 120 |
 | **Half / 90% / last machine** | | | | | | |
@@ -255,6 +255,6 @@ Commit db291f55 alternated with c6f1c7b (new, old, new) on one set of machines w
 **At 20,000/s the gain is 130 ms, most of it the relay's.** One producer lost 22% of its time in the first new run, and the p99 did not show it. Half of the last tenth of the hosts are in the remote site.
 
 **At 5,000/s nothing was gained, and the stable leader's prediction was wrong at this size.** The seal takes 82 ms here and 57 to 61 with 30 hosts. A producer sends 335 Mbit/s in 104,000 TCP segments a second at either rate, which is 3.2 MB a block, or 26 KB for each host at its home.
-That is about the size of a certificate, and the ordering messages of the next block share the machine's tunnel with it. Socket priorities do not reach that queue. The next step is to send certificates through relays, or to make them smaller.
+A certificate is only 3 KB of that, and the rest has not been broken down. The next block's ordering messages share the machine's tunnel with it, and socket priorities probably do not reach that queue. The next step is to count a producer's bytes and packets by message type.
 
 With the paused producer, finality has a p99 of 189, so the other 350 ms are on the way in or out: a gateway waited up to 544 ms for a block. With 30% of the hosts paused, the time from the median vote to the certificate is 137 ms, as before.
