@@ -55,3 +55,6 @@ One run each at f94fe849, which has the fix, with leaves:
 | `restart-all` | Restart to a new final block | 5,000 | 3,615 |
 | | Restart until all vote | 30,000 | 7,707 |
 | `empty-disk` | Longest gap with exactly a quorum running | 5,000 | 4,064 |
+
+The last figure is the nearest to its limit. Alternating runs then gave 3,307, 3,387 and 3,340 ms at c6f1c7b, and **3,855, 3,471 and 4,029** at 9924df74, with up to 3% stolen.
+The cause of that rise was not traced. With exactly a quorum running, one fallback of 300 or 600 ms delays the block, which would fit.
