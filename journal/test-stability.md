@@ -57,3 +57,17 @@ refusals and a producer that has every receipt, and is 216. Without the resend q
 
 The new test's first run found a fault in bench. An empty resend queue called `WaitGroup.Add(0)` without holding a count,
 which panicked in the concurrent `Wait`. Outside `synctest` it was never seen, and needs an overlap with the last `Done`.
+
+## Two tests that depended on chance, and two scenarios on a loaded machine
+
+| Test | Cause | Replacement |
+|---|---|---|
+| The explorer's halt | It paused the hosts and then paid. A browser that needed over 2 s met a producer that refuses new transfers. A delay of 3 s reproduced that | It submits the page's transfer as the halt starts, with the same assertions |
+| `TestShortIntervalHasNoDriftOnSlowLinks` | Random link and job delays gave the gap 2.1 ms of noise against a limit of 5. It failed for 5 to 22% of random streams, also before the change that exposed it | Exact timestamps in the same run, and the same limits under constant delays. Both fail with the original pacing bug |
+
+A trial of all scenarios beside other tests, at a load average of 60 to 150, failed two. No limit was changed.
+
+| Figure, ms | Loaded | The same machine, idle |
+|---|---|---|
+| `slow-producer`, the delayed producer's own users | 679 of 613, at depth 0 | 428 to 429 of 530, at each depth |
+| `censor` with 200 leaves, to a list | 4,283 of 3,000 | 758 to 1,331, in two runs |
