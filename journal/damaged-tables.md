@@ -11,7 +11,7 @@ After one changed bit in an `.sst` file, reading that block ended the producer: 
 | Return the error, and write the fetched block again | Reads recover, but every compaction that includes the table keeps failing. Rejected after reading Pebble's source |
 | Excise the table's key range | Also deletes that range on every other level, and a table's range may hold the metadata, the alarm or every certificate. Rejected likewise |
 | Copy what an iterator can read | An iterator fails across the damaged block, so newer values of its keys are lost. Rejected likewise |
-| List the keys of each overlapping table, `Get` each, and ingest the result in place of the range (chosen) | One bit in a data block loses only that block's keys. [A later change](repair-deletes-intact-blocks.md) reads the intact blocks of a table with a damaged filter, index or footer |
+| List the keys of each overlapping table, `Get` each, and ingest the result in place of the range (chosen) | One bit in a data block loses only that block's keys. [A later change](bugs/repair-deletes-intact-blocks.md) reads the intact blocks of a table with a damaged filter, index or footer |
 
 Writes wait during a repair. The read that found the damage is repeated, so callers see only a missing key.
 

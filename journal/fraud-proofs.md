@@ -63,4 +63,4 @@ aim of a few hundred milliseconds: each hop verifies and syncs it before passing
 A record's key names what it proves, not its bytes: 200 finders with different buckets of one header store and spread one record.
 Losses are repaired by offers of recent records on every new connection, and to one random peer every 2 s.
 
-A producer compares every vote that it counts ([hidden-double-votes.md](hidden-double-votes.md)). The auditor compares every stored vote.
+A producer compares every vote that it counts ([hidden-double-votes.md](bugs/hidden-double-votes.md)). The auditor compares every stored vote.

@@ -4,9 +4,9 @@
 
 A node served a balance only if it took its head for the latest final block. While blocks arrived on time that was a timer. Once one was overdue, a producer counted heartbeats that excluded a seal, probed hosts for a pool quorum,
 and a gateway collected aged confirmations from producers, other gateways or a third of the stake. Seven journal entries each corrected one case
-([stale-head-confirmations.md](stale-head-confirmations.md), [head-confirmed-below-a-seal.md](head-confirmed-below-a-seal.md), [ready-host-confirms-an-overdue-head.md](ready-host-confirms-an-overdue-head.md),
-[old-certificate-after-partition.md](old-certificate-after-partition.md), [hung-disk-serves-old-head.md](hung-disk-serves-old-head.md), [confirmation-without-an-age.md](confirmation-without-an-age.md),
-[chained-gateways-in-a-halt.md](chained-gateways-in-a-halt.md)). Two cases stayed open in which a node served the previous block for a whole partition.
+([stale-head-confirmations.md](bugs/stale-head-confirmations.md), [head-confirmed-below-a-seal.md](bugs/head-confirmed-below-a-seal.md), [ready-host-confirms-an-overdue-head.md](bugs/ready-host-confirms-an-overdue-head.md),
+[old-certificate-after-partition.md](bugs/old-certificate-after-partition.md), [hung-disk-serves-old-head.md](bugs/hung-disk-serves-old-head.md), [confirmation-without-an-age.md](bugs/confirmation-without-an-age.md),
+[chained-gateways-in-a-halt.md](bugs/chained-gateways-in-a-halt.md)). Two cases stayed open in which a node served the previous block for a whole partition.
 
 They could not be closed. Take a sealed block whose votes have left, and cut the network. Whether the other side has completed the certificate or has crashed, this side receives the same messages.
 A node that serves "the latest block" in the halt also serves it in the partition.

@@ -15,7 +15,7 @@ sealed header, so that a producer that lost its log can learn it from hosts afte
 |---|---|
 | Refuse to start | The guard itself blocks the restart |
 | Use the readable prefix | That is an old disk, which gets the weaker guarantee |
-| Rename it and recover as if it were lost | Chosen, unless its [second copy](damaged-signing-records.md) repairs it |
+| Rename it and recover as if it were lost | Chosen, unless its [second copy](bugs/damaged-signing-records.md) repairs it |
 
 ## The normal path
 
@@ -37,7 +37,7 @@ highest answered height plus one, it then signs a header only if it is the recor
 pool quorum of the answers knows another header at that height.
 
 An old disk may also lack confirmations, which needs no double seal to do harm. So answers name the lists that their
-sender enforces, and the trusting host enforces those too, and signs for no anchor that is already final. [Late answers](old-disks-lose-a-list.md) count too.
+sender enforces, and the trusting host enforces those too, and signs for no anchor that is already final. [Late answers](bugs/old-disks-lose-a-list.md) count too.
 
 | Test for a stall | Time until a fresh 4-host `devnet` reports ready, on a shared machine |
 |---|---|
@@ -191,4 +191,4 @@ Each of these changes was applied on its own, to see whether the tests of `inter
 - A host that knows two seals at its uncertain height signs neither, unless its record names one. That can halt finality,
   as any double seal can.
 - If 30% of stake votes but never answers, a host with more than 3.3% of stake cannot finish step 1. With a record it
-  rejoins after about 4 s, or as soon as finality needs it. Without one it [signs only lists](withheld-recovery-answers.md).
+  rejoins after about 4 s, or as soon as finality needs it. Without one it [signs only lists](bugs/withheld-recovery-answers.md).

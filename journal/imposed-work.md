@@ -23,7 +23,7 @@ Any request started the coordinator's next round, so one host's requests cost ev
 
 A coordinator now delays a host once a round has given it a pool quorum of hosts that are not recovering: for 8 s, doubling to 64 s. A delayed host still joins the rounds of others.
 No delay applies while the coordinator's latest block is older than an interval plus 1 s, since finality may then need that host. Nor does one for the next 6 blocks,
-in which a restarted host [collects late answers](old-disks-lose-a-list.md). A first version lacked that exemption.
+in which a restarted host [collects late answers](bugs/old-disks-lose-a-list.md). A first version lacked that exemption.
 
 | Case | Result |
 |---|---|

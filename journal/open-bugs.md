@@ -8,7 +8,7 @@ The [known issues](../docs/known-issues.md) list each open cause with its expect
 
 - Replacing every host's disk removes the buckets that a recent backup needs, without a warning.
 - By reading, after a halt that is longer than `bucket_retention_minutes`, the next block expires the buckets that a recent backup needs.
-- A batch row that has an unquoted thousands separator and also lacks its ID is misread ([csv-rows-misread.md](csv-rows-misread.md)).
+- A batch row that has an unquoted thousands separator and also lacks its ID is misread ([csv-rows-misread.md](bugs/csv-rows-misread.md)).
 - A newest segment that is truncated while its index is lost looks like an older backup: the node fetches the blocks again and reports nothing. One lost segment can hold both copies of an alarm ([segment-files.md](segment-files.md)).
 - By reading, a migration from Pebble may still drop undamaged keys where a range deletion hides a damaged block.
 - A rolled-back signing record together with two seals, a stop statement, a captured committee, and the loss of all producers' disks within a height are outside every simulated seed.
@@ -39,4 +39,4 @@ The [known issues](../docs/known-issues.md) list each open cause with its expect
   `TestBatchPaysOnceAcrossCrashesAndADamagedIndex` needs over 0.3 cores with `-race`.
 - The independent records of requests under faults had few hosts, and covered the promises of gateways in part. That of the wallets had no forging endpoint or wrong clock.
 - No independent test has run the fair queues, an old fraud proof against a full budget, a disk quota or an export with a damaged snapshot on real processes.
-- `fallback-storm`, `list-flood`, `list-load` and the scenarios with leaves can fail when a hypervisor takes CPU time from their 32 cores; see [recovery-after-a-stall.md](recovery-after-a-stall.md) and [leaf-scenarios-share-cores.md](leaf-scenarios-share-cores.md#what-remains-stolen-cpu-time).
+- `fallback-storm`, `list-flood`, `list-load` and the scenarios with leaves can fail when a hypervisor takes CPU time from their 32 cores; see [recovery-after-a-stall.md](recovery-after-a-stall.md) and [leaf-scenarios-share-cores.md](bugs/leaf-scenarios-share-cores.md#what-remains-stolen-cpu-time).

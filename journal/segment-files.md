@@ -36,7 +36,7 @@ A start verifies the newest segment. Damage in older ones is found when a value 
 
 ## Body files
 
-A producer syncs each undecided body a second time, to a body file ([lost-decided-body.md](lost-decided-body.md)). That copy was removed once the repair of an index kept the segments, and then restored.
+A producer syncs each undecided body a second time, to a body file ([lost-decided-body.md](bugs/lost-decided-body.md)). That copy was removed once the repair of an index kept the segments, and then restored.
 Without it, finality halted if every producer with a decided block that no host had lost or damaged that block in `segments/`, and kept `ordering.log`. Release 0.3.0 survives that, and the repair of a pruned producer's `state.snapshot` still discards the segments.
 The tests, the simulation's script and the model had been changed to lose only the index, so they hid the weaker guarantee. They lose the whole block store again.
 

@@ -38,5 +38,5 @@ message; and keeping the path for a while after a repetition, which loads the pi
 `TestRepetitionsPassThroughThePinnedHostIfTheOtherUplinksDropEnvelopes` and `TestLeafVotesWhileItsUnpinnedUplinksDropEveryMessage` fail without the fix.
 `TestNoProducerMessageTakesThePinnedPathWithoutFaults` guards its cost, and `TestKnownBugLeafWhoseUnpinnedUplinksDropEnvelopesSlowsFinality` shows the 7 s.
 
-With this change, the [fair queues](imposed-work.md), the [sequence notices](sequence-after-an-earlier-clock.md) and the [default pinned hosts](default-pinned-hosts.md), no simulated seed with leaves failed:
+With this change, the [fair queues](imposed-work.md), the [sequence notices](bugs/sequence-after-an-earlier-clock.md) and the [default pinned hosts](bugs/default-pinned-hosts.md), no simulated seed with leaves failed:
 1,000 from 3,001,000 at depth 1, and 1,000 from 3,002,000 at depth 2. Nor did 1,000 from 3,003,000 at depth 2, with the survey delay too.

@@ -46,7 +46,7 @@ started `serve`. If its thread was descheduled in between, a stop closed the soc
 
 **One failure was at another assertion:** a disconnection in the test's first `expectConnection`, before any stop. The guess was that
 another test process, which has the same keys and chain ID, had dialed a reused port. 9,834 traced runs showed neither a
-foreign instance nor a failure, but the tests now [exclude that cause](tests-share-a-chain-id.md).
+foreign instance nor a failure, but the tests now [exclude that cause](bugs/tests-share-a-chain-id.md).
 
 ## The count of bench's resends
 

@@ -33,7 +33,7 @@ Suppose that K executes at m and again at n > m.
 | A false `IsOnlyDevice` or `IsNewKey` | They skip the wait and the search by the caller's statement |
 | A device with version 0.1 | It writes no references and reads no reservations. Searching the nonces that its store had passed would make every upgraded wallet that is older than the retention refuse to pay |
 
-A copy of a store from a reservation was listed here too. [Binding each key to a nonce](store-copied-during-reservation.md) closed it.
+A copy of a store from a reservation was listed here too. [Binding each key to a nonce](bugs/store-copied-during-reservation.md) closed it.
 
 **Costs**, on a default devnet with 1 s blocks and a busy machine. The earlier figures are those recorded before, not from alternating runs.
 

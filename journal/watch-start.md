@@ -1,7 +1,7 @@
 # A watch starts from a checkpoint
 
 **Problem.** Release 0.3.0 promised a first watch the payments since its call. If the first answer took over 250 ms, it derived a start backwards from the
-latest state and an unproved history. [Seven corrections](late-first-watch.md) left five open causes: no endpoint has the blocks, every endpoint omits a payment,
+latest state and an unproved history. [Seven corrections](bugs/late-first-watch.md) left five open causes: no endpoint has the blocks, every endpoint omits a payment,
 an underpaid fee hides the earlier balance, a Go watch restarts before it has a position, and a suspended tab takes a later tab's position.
 All five have one root: no proved state of the account at the call exists.
 

@@ -12,7 +12,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
-// One list for each author and slot is what bounds a list set (journal/restarts-close-open-slots.md).
+// One list for each author and slot is what bounds a list set (journal/bugs/restarts-close-open-slots.md).
 func TestKnownBugFirstWalletsOfAHaltUseUpTheOpenAuthors(t *testing.T) {
 	n := newScriptedNetwork(t, func(options *testchain.Options) { options.ListAuthorCount = 2 })
 	host := n.hosts[0]
@@ -30,7 +30,7 @@ func TestKnownBugFirstWalletsOfAHaltUseUpTheOpenAuthors(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
-// Hosts store one certificate of each number (journal/missed-deadline-evidence.md).
+// Hosts store one certificate of each number (journal/bugs/missed-deadline-evidence.md).
 func TestKnownBugDeadlineIsUncheckedIfPeersStoreAnotherListSet(t *testing.T) {
 	n := newScriptedNetwork(t, nil)
 	slot := n.head.Header.Number + 1

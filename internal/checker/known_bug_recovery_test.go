@@ -10,7 +10,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 )
 
-// The restored hosts cannot tell this run from one in which no list was confirmed (journal/old-disks-lose-a-list.md).
+// The restored hosts cannot tell this run from one in which no list was confirmed (journal/bugs/old-disks-lose-a-list.md).
 func TestKnownBugQuorumOfOldDisksVotesWhileEveryNodeWithTheListIsDown(t *testing.T) {
 	n := newScriptedNetwork(t, nil)
 	_, restored, _ := n.restoreQuorum(n.countBlocksBeforeLastVote())
@@ -23,7 +23,7 @@ func TestKnownBugQuorumOfOldDisksVotesWhileEveryNodeWithTheListIsDown(t *testing
 	knownbug.ExpectFailure(t, violation)
 }
 
-// The silent hosts could be those that know of this host's stop statement (journal/withheld-recovery-answers.md).
+// The silent hosts could be those that know of this host's stop statement (journal/bugs/withheld-recovery-answers.md).
 func TestKnownBugWithheldRecoveryAnswersKeepAWipedHostFromVoting(t *testing.T) {
 	n, wiped := wipeHostWithoutAnswers(t)
 	n.waitForBlocks(12, 20*time.Second)
@@ -34,7 +34,7 @@ func TestKnownBugWithheldRecoveryAnswersKeepAWipedHostFromVoting(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
-// A host cannot tell which proposals of the open slots an old record lacks (journal/restarts-close-open-slots.md).
+// A host cannot tell which proposals of the open slots an old record lacks (journal/bugs/restarts-close-open-slots.md).
 func TestKnownBugRestartsDuringAHaltStopLists(t *testing.T) {
 	n := newScriptedNetwork(t, nil)
 	for _, host := range n.hosts[:4] {

@@ -24,7 +24,7 @@ func TestKnownBugMachineLostBeforeItsNextStartForgetsItsLastNumber(t *testing.T)
 	knownbug.ExpectFailure(t, violation)
 }
 
-// The answers are those of a run in which this host and the dishonest stake have signed statements too (journal/forgotten-stop-statement.md).
+// The answers are those of a run in which this host and the dishonest stake have signed statements too (journal/bugs/forgotten-stop-statement.md).
 func TestKnownBugStopStatementOfAnotherHostKeepsAWipedHostFromVoting(t *testing.T) {
 	n := newScriptedNetwork(t, func(options *testchain.Options) { options.HostCount = 4 })
 	wiped, stopped := n.hosts[0], n.hosts[1]
@@ -39,7 +39,7 @@ func TestKnownBugStopStatementOfAnotherHostKeepsAWipedHostFromVoting(t *testing.
 	knownbug.ExpectFailure(t, violation)
 }
 
-// An answer does not show that its sender has lost its record since (journal/lost-copies-of-a-last-number.md).
+// An answer does not show that its sender has lost its record since (journal/bugs/lost-copies-of-a-last-number.md).
 func TestKnownBugWipedHostStillCountsAsAHolderOfALastNumber(t *testing.T) {
 	n := newScriptedNetwork(t, nil)
 	owner := n.hosts[0]

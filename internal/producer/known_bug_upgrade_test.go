@@ -51,7 +51,7 @@ func TestListOfAStalledBlockSurvivesOnHostsOrProducers(t *testing.T) {
 	}
 }
 
-// A body file has the proposals of its lists, without their quorums (journal/lost-decided-body.md).
+// A body file has the proposals of its lists, without their quorums (journal/bugs/lost-decided-body.md).
 func TestKnownBugListsOfAStalledUpgradeAreLostWithTheProducersDatabases(t *testing.T) {
 	n := stallAtAListDeadline(t)
 	n.removeHostInputs()

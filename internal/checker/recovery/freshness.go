@@ -10,7 +10,7 @@ const namedRequestHostCount = 3
 
 // enableListsIfHeadIsFresh lets a host without a record or a quorum of answers sign lists, once the head's header is
 // provably newer than the start. Everything that the host forgot then precedes the head. Votes still need that quorum,
-// which alone shows that the host has signed no stop statement (journal/withheld-recovery-answers.md).
+// which alone shows that the host has signed no stop statement (journal/bugs/withheld-recovery-answers.md).
 func (g *Guard) enableListsIfHeadIsFresh() {
 	head := &g.Finality.GetHead().Header
 	if g.Signer.IsSigningOnlyLists() || head.Number <= g.examinedNumber {

@@ -12,7 +12,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
-// RecoveryQuery.KnownLimits names hosts, and not their numbers (journal/lost-copies-of-a-last-number.md).
+// RecoveryQuery.KnownLimits names hosts, and not their numbers (journal/bugs/lost-copies-of-a-last-number.md).
 func TestKnownBugWipedHostKeepsTheHigherCopyOfALoweredLastNumber(t *testing.T) {
 	const firstOwner, higherNumber, lowerNumber = 3, 9, 8
 	options := testchain.NewOptions()

@@ -19,7 +19,7 @@ func (g *Guard) isListOpen(slot uint64) bool {
 }
 
 // enforceForgottenLists makes votes enforce each known list that the trusted record may lack: one that any answer names,
-// and one whose slot was final when the trust began, since that never becomes due (journal/old-disks-lose-a-list.md).
+// and one whose slot was final when the trust began, since that never becomes due (journal/bugs/old-disks-lose-a-list.md).
 func (g *Guard) enforceForgottenLists() {
 	var isNamed map[protocol.Hash]bool
 	for _, list := range g.Lists.GetLists() {

@@ -17,7 +17,7 @@ type Storage interface {
 }
 
 // storeInputs calls done once this host's disk has its share of what finishes or rebuilds the block, and the lists that
-// a certificate over set obliges a later block to resolve. The producers may lose their copies (journal/votes-before-durable-data.md).
+// a certificate over set obliges a later block to resolve. The producers may lose their copies (journal/bugs/votes-before-durable-data.md).
 func (s *session) storeInputs(set protocol.ListSet, done func()) {
 	parent, void, named := s.block.Justification.Parent, s.block.Justification.Void, s.block.Context.Named
 	inputs := bucketstore.Inputs{Certificates: []*protocol.Certificate{parent, named}}

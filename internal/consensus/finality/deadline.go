@@ -8,7 +8,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// This file handles the alarm about an inclusion list. journal/missed-deadline-evidence.md shows that its evidence
+// This file handles the alarm about an inclusion list. journal/bugs/missed-deadline-evidence.md shows that its evidence
 // needs over a third of the stake.
 
 // HandleMissedDeadline raises the alarm if a peer's evidence is valid.

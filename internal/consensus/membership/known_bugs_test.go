@@ -9,7 +9,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 )
 
-// Filling an empty class from another would let one removal change two uplinks (journal/default-pinned-hosts.md).
+// Filling an empty class from another would let one removal change two uplinks (journal/bugs/default-pinned-hosts.md).
 func TestKnownBugMeshHostsOfOneClassYieldOneDefaultPinnedHost(t *testing.T) {
 	pinned := NewChainDirectory(newOverlayChain()).NewOverlay(func(peer wire.Peer) bool { return peer < 8 || peer < 48 && peer%defaultPinnedCount == 0 }, nil).ListPinnedHosts()
 	var violation error
@@ -19,7 +19,7 @@ func TestKnownBugMeshHostsOfOneClassYieldOneDefaultPinnedHost(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
-// Any other choice changes the uplinks of existing address books (journal/default-pinned-hosts.md).
+// Any other choice changes the uplinks of existing address books (journal/bugs/default-pinned-hosts.md).
 func TestKnownBugPinnedHostFillsTwoUplinkPositions(t *testing.T) {
 	const firstLeaf = 16 // 8 producers, 4 pinned hosts and 4 unpinned ones precede it.
 	uplinks := NewChainDirectory(newOverlayChain()).NewOverlay(func(peer wire.Peer) bool { return peer < firstLeaf }, nil).GetUplinks(firstLeaf)

@@ -22,7 +22,7 @@ const (
 	needsCleanStop
 )
 
-// The nodes implement closesOpenSlots (journal/restarts-close-open-slots.md).
+// The nodes implement closesOpenSlots (journal/bugs/restarts-close-open-slots.md).
 func TestCandidateRulesForOpenSlots(t *testing.T) {
 	checkCases(t, slotState{}, []testCase[slotModel]{
 		{name: "closed slots are safe", model: slotModel{closesOpenSlots, true}},

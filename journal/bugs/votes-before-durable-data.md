@@ -55,7 +55,7 @@ A gateway thus lacks a list if its sources end within a round trip of the block.
 
 One more sync for each host and block, between verification and the vote. A host whose disk stalls no longer votes.
 
-Receipt p99 in ms at 5,000 transfers/s on one 32-core machine, from three alternating 30 s runs of each build, with the commands of [Performance](../docs/performance.md#one-machine).
+Receipt p99 in ms at 5,000 transfers/s on one 32-core machine, from three alternating 30 s runs of each build, with the commands of [Performance](../../docs/performance.md#one-machine).
 The later build has the other fixes too, among them the sync of producers and gateways before a receipt. The hypervisor took much CPU time from the first run of 0.2.0 in each row.
 
 | Interval | Load | 0.2.0 | With the fix | Build |

@@ -7,7 +7,7 @@ statements for a number N. Two then lost their signing record, recovered, and vo
 ## Cause
 
 The last number was only in the signing record, and recovery creates a new record from heights alone. The argument in
-[successor-evidence.md](successor-evidence.md) assumed that the record survives.
+[successor-evidence.md](../successor-evidence.md) assumed that the record survives.
 
 ## Fix
 

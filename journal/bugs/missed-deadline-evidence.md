@@ -31,7 +31,7 @@ What remains: a host stores the first certificate of each number. Producers can 
 ## Why under a third of the stake and all producers cannot construct it
 
 An alarm is permanent, so false evidence would halt the chain for good. Take valid evidence for a list of slot s and anchor a, at depth D. Let c = min(a, s + W - 1) and n = c + 4 - D,
-so its certificate has the number n + D. The steps are those of [Inclusion lists](../docs/protocol.md#inclusion-lists).
+so its certificate has the number n + D. The steps are those of [Inclusion lists](../../docs/protocol.md#inclusion-lists).
 
 1. The certificate has a pool quorum of draw 0 votes, whatever its committees are. So an honest host voted for its header. That host knew the parent to be final,
    had verified the named certificate C of number n, and had compared `ResolvedListsHash` with the list set of C. The other headers are bound by parent hashes,

@@ -1,6 +1,6 @@
 # One ready host confirmed a cut-off gateway's overdue head
 
-Superseded by [head-age-rule.md](head-age-rule.md).
+Superseded by [head-age-rule.md](../head-age-rule.md).
 
 An independent record of requests under faults cut a gateway off together with 30% of the stake. It served the previous block's balances for 4.0 to 4.3 s after the next block was final, against a documented 1.5 s.
 

@@ -1,6 +1,6 @@
 # Producers with hung disks served the state before a final block
 
-Superseded by [head-age-rule.md](head-age-rule.md).
+Superseded by [head-age-rule.md](../head-age-rule.md).
 
 Found by an independent record of requests under faults. The file systems of three of eight producers froze between a block's seal and its commit. They had verified the certificate, and still served
 the previous balances for as long as the disks hung. Their `detail` said that the height had no sealed header.

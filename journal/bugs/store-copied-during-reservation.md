@@ -5,7 +5,7 @@ reservation for its own, and signed the last row at the first reserved nonce. Bo
 
 ## Wrong guess
 
-[The earlier argument](wallet-reservations.md) called this impossible to close, because nothing tells a copy from a restart. That is true, but the two need
+[The earlier argument](../wallet-reservations.md) called this impossible to close, because nothing tells a copy from a restart. That is true, but the two need
 not be told apart if they cannot disagree.
 
 ## Fix

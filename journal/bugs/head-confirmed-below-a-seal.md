@@ -1,6 +1,6 @@
 # Cut-off producers confirmed a head below their own seal
 
-Superseded by [head-age-rule.md](head-age-rule.md).
+Superseded by [head-age-rule.md](../head-age-rule.md).
 
 Found by an independent record of requests under faults. Three of eight producers were cut off after a block's seal and before its certificate. The other nodes made it final.
 For the whole partition the three, and their gateway, served the previous balances, and `producer backup` succeeded.

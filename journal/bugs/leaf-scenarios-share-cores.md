@@ -17,7 +17,7 @@ Every host signs and verifies each list's messages, so the work grows with the h
 in two runs on 12 cores, so the wait is not the cause. It may add to a delay that has already passed the limit.
 
 **Fix.** The leaf scenarios run one at a time. Their limits, loads and seeds are unchanged. That adds about 1.5 minutes to CI.
-A network whose hosts all lack CPU time stays slow, as [overload.md](overload.md) records.
+A network whose hosts all lack CPU time stays slow, as [overload.md](../overload.md) records.
 
 ## What remains: stolen CPU time
 

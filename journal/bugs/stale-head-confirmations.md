@@ -1,6 +1,6 @@
 # A node that was behind confirmed an old head
 
-Superseded by [head-age-rule.md](head-age-rule.md).
+Superseded by [head-age-rule.md](../head-age-rule.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A sealed block that nobody has halts finality (open)
 
-Known from the simulation ([producer-recovery.md](producer-recovery.md#a-sealed-block-that-nobody-has)), and shown on real processes by an independent test of the core. Hosts receive a seal but not its buckets,
+Known from the simulation ([producer-recovery.md](../producer-recovery.md#a-sealed-block-that-nobody-has)), and shown on real processes by an independent test of the core. Hosts receive a seal but not its buckets,
 and every producer loses its disk. The producers learn the seal from the hosts, and may order no other header. `TestKnownBugSealedBlockThatNobodyHasHaltsFinality` shows it, and resumes if the buckets arrive.
 A producer's `detail` says that no reachable producer or host supplies the body.
 

@@ -1,6 +1,6 @@
 # The third of three chained gateways refuses reads in a halt
 
-Superseded by [head-age-rule.md](head-age-rule.md).
+Superseded by [head-age-rule.md](../head-age-rule.md).
 
 Open. An independent test of gateways saw it refuse 55% of the reads, with round trips of 300 ms. `TestKnownBugThirdChainedGatewayRefusesReadsInAHalt` reproduces it with 53% on a simulated clock.
 

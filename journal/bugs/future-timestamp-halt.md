@@ -8,7 +8,7 @@ The cause was that producers compared a timestamp only with their own clocks.
 ## Fix
 
 A producer keeps a reference time that its own clock cannot advance: the latest final timestamp, or the clocks of a pool quorum, plus the monotonic time since.
-It proposes its own time only near that reference, and prevotes only near it. [Protocol](../docs/protocol.md#timestamps) has the rules, and `internal/producer/chaintime` the code.
+It proposes its own time only near that reference, and prevotes only near it. [Protocol](../../docs/protocol.md#timestamps) has the rules, and `internal/producer/chaintime` the code.
 Finality continues during the step, with right timestamps.
 
 | Event | Why finality continues or resumes |

@@ -1,6 +1,6 @@
 # A gateway of 0.2.0 renewed the confirmation of an old head
 
-Superseded by [head-age-rule.md](head-age-rule.md).
+Superseded by [head-age-rule.md](../head-age-rule.md).
 
 Found by reading. A gateway of release 0.2.0 states no `confirmation_age_ms`, and is ready while any of its upstream gateways is. Its answer counted as a new confirmation.
 So a gateway in a cycle with one of them served old balances until the stall timeout, after both had lost their producers.

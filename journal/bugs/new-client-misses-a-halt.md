@@ -1,6 +1,6 @@
 # A new Go client may miss a halt
 
-Superseded by [head-age-rule.md](head-age-rule.md).
+Superseded by [head-age-rule.md](../head-age-rule.md).
 
 **Found by** reading the code: `GetAccount` accepts a block that is at most half of `HaltTimeout` old on the local clock, without waiting for the next.
 

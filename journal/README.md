@@ -1,0 +1,120 @@
+# Journal
+
+Each entry records one design decision: the problem, the options that were tried with their numbers, and the wrong guesses. Entries are not updated when a later one replaces their design; [docs/](../docs) describes the product as it is. [bugs/](bugs) has one entry for each single bug.
+
+## Measurements
+
+- [Where the time goes](where-the-time-goes.md)
+- [Baseline](baseline.md)
+- [Comparison with CometBFT](cometbft-comparison.md)
+- [Runs on 100, 300 and 1,000 machines](separate-machines.md)
+- [Throughput](throughput.md)
+- [Memory and garbage collection](memory.md)
+- [Generating the load of phones](phone-load.md)
+
+## Ordering and blocks
+
+- [Ordering](ordering.md)
+- [Syncs on the way to a seal](ordering-syncs.md)
+- [A stable leader](stable-leader.md)
+- [Proposal bodies, pacing and timeouts](proposal-bodies.md)
+- [Overlapped execution](overlapped-execution.md)
+- [The critical path, and two blocks in flight](pipeline.md)
+- [The seal is the committees' seed](seal-as-seed.md)
+- [Sequential buckets](sequential-buckets.md)
+- [A slow producer and its own users](slow-producer.md)
+- [Producer recovery](producer-recovery.md)
+- [Lagging sources](lagging-sources.md)
+
+## Admission and overload
+
+- [Admission by delay](admission-by-delay.md)
+- [Backlog by the final rate](backlog-by-final-rate.md)
+- [Overload](overload.md)
+- [Shedding phones by queueing delay](load-shedding.md)
+- [Mempool](mempool.md)
+- [The mempool's cost](mempool-cost.md)
+- [Waiting for receipts](receipt-waiters.md)
+- [Receipts stayed slow for 12 s after a stall](recovery-after-a-stall.md)
+
+## Relay and votes
+
+- [Transport: a full mesh of 1,000 nodes](transport.md)
+- [Relay: one route rule, and no parity](relay.md)
+- [Relay: erasure-coded shards](relay-erasure-coding.md)
+- [Home producers](home-producers.md)
+- [Buckets on the relays before the seal](prepositioned-buckets.md)
+- [Backup committees](backup-committees.md)
+- [One vote message for all buckets](single-vote-message.md)
+- [Merged vote batches](merged-vote-batches.md)
+- [Vote aggregation](vote-aggregation.md)
+- [Active hosts](active-hosts.md)
+- [Leaf hosts](leaf-hosts.md)
+- [One working uplink did not suffice](single-uplink.md)
+
+## Lists, fraud proofs and recovery
+
+- [Inclusion lists](inclusion-lists.md)
+- [Lists that slow each other](list-congestion.md)
+- [Spreading fraud proofs and evidence](fraud-proofs.md)
+- [Host recovery](host-recovery.md)
+- [Dishonest hosts imposed work on others](imposed-work.md)
+- [One finality tracker and one health monitor](finality-and-health.md)
+- [Evidence that a successor starts from the last final block](successor-evidence.md)
+
+## Cryptography
+
+- [Signature verification](signature-verification.md)
+- [Vector signature verification](vector-signature-verification.md)
+- [Batched hashing](batched-hashing.md)
+- [Batched proofs of possession](batched-proofs-of-possession.md)
+- [State trie: proofs, storage and block execution](state-trie.md)
+- [Genesis, keys and the seal ceremony](genesis-and-keys.md)
+
+## Storage
+
+- [Block storage](block-storage.md)
+- [Segment files](segment-files.md)
+- [Transaction index](transaction-index.md)
+- [Telling a torn write from damage in a log](log-synced-size.md)
+- [Damaged tables](damaged-tables.md)
+- [An online backup of the balances](producer-backup.md)
+
+## Membership
+
+- [Decisions for protocol version 3](version-3-decisions.md)
+- [Review of protocol version 3](version-3-review.md)
+- [Protocol version 3: the rules that no node runs yet](version-3-specification.md)
+- [Seams for epochs and for aggregating hosts](epoch-seams.md)
+- [Switching epochs on running nodes](epoch-switch.md)
+- [Running version 3, and migrating to it](migration.md)
+- [Epochs in the phone client](phone-epochs.md)
+
+## Gateways and clients
+
+- [Gateways](gateways.md)
+- [One age rule replaces head confirmation](head-age-rule.md)
+- [Light client and load generator](light-client.md)
+- [The phone client](phone-client.md)
+- [The phone's native verifier](native-verifier.md)
+- [How a wallet delivers a payment](wallet-delivery.md)
+- [The Go client's store and idempotency across devices](wallet-store.md)
+- [Reservations: one order, several devices](wallet-reservations.md)
+- [One ID paid twice in two forms](idempotency-key-forms.md)
+- [A watch starts from a checkpoint](watch-start.md)
+- [Notifications for a backend](notifications.md)
+- [Nodes prove an account at the genesis](genesis-account-proofs.md)
+- [Watching the producers](monitoring.md)
+
+## Structure and tests
+
+- [Splitting the producer and the host into components](components.md)
+- [Simulating the production state machines](simulation.md)
+- [Checking two blocks in flight](pipeline-check.md)
+- [Scenarios with dishonest nodes](byzantine-scenarios.md)
+- [Crash, partition and overload scenarios](crash-scenarios.md)
+- [Lists and active hosts on 32 cores](leaf-scenarios-on-32-cores.md)
+- [Release check](release-check.md)
+- [Release review](release-review.md)
+- [Test stability](test-stability.md)
+- [Untried leads and gaps in the checks](open-bugs.md)
