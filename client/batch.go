@@ -135,6 +135,9 @@ func (s *Sender) beginBatch(ctx context.Context, call *signingCall) error {
 	if _, unsigned, err = s.findPayments(call.requests); err != nil {
 		return err
 	}
+	if err := s.checkKinds(unsigned); err != nil {
+		return err
+	}
 	s.beginCall(call, unsigned)
 	available := s.unspentBalance
 	for other := range s.calls {

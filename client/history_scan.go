@@ -318,7 +318,3 @@ func (s *Sender) canSignAgain(t *tracker, replacement *Receipt, endNonce uint64)
 	isProvablyUnpaid := endNonce == s.nonces.Next && (!t.request.needsHistory() || s.advanceRecordedNonce() >= endNonce) && s.checkSameTerms(&t.request) == nil
 	return isRetryable && isProvablyUnpaid && !s.hasHighFee(&t.request) && (s.canPipeline() || len(s.byNonce) == 1)
 }
-
-func haveSameIntent(a, b *protocol.Transfer) bool {
-	return a.Recipient == b.Recipient && a.Amount == b.Amount && getMemoText(a) == getMemoText(b)
-}

@@ -47,7 +47,7 @@ var (
 	ErrNotExecuted = errors.New("this transfer did not execute and never can")
 	// ErrUnresolved is wrapped by the error for a payment in StateUnresolved.
 	ErrUnresolved = errors.New("the payment may have executed, but no endpoint serves its receipt")
-	// ErrKeyReused reports an idempotency key that names a payment with another recipient, amount or memo.
+	// ErrKeyReused reports an idempotency key that names a payment with another recipient, amount, memo or deposit.
 	ErrKeyReused = errors.New("the idempotency key belongs to a different payment")
 	// ErrIncompleteHistory reports that the store lacks final transfers of the account, and that no endpoint serves all of
 	// them, so one of them may be the requested payment. See PaymentRequest.IsNewKey.
@@ -89,6 +89,18 @@ type PaymentRequest struct {
 	// ExpiryBlocks is the count of blocks after the latest that may execute the transfer. The default spans 2 minutes.
 	// A payment under a reservation expires with that at the latest.
 	ExpiryBlocks uint64
+	// Deposit makes the transfer the deposit of a new bond, whose owner is the sender. Recipient must then be
+	// protocol.GetTreasuryAddress(), and Amount the epoch's bond_amount.
+	Deposit *protocol.Deposit
+}
+
+// buildTransfer returns the fields of the transfer that the request fixes, with its kind.
+func (r *PaymentRequest) buildTransfer() protocol.Transfer {
+	transfer := protocol.Transfer{Recipient: r.Recipient, Amount: r.Amount, Memo: r.Memo}
+	if r.Deposit != nil {
+		transfer.SetDeposit(*r.Deposit)
+	}
+	return transfer
 }
 
 // needsHistory reports whether a transfer from outside the store may have paid the request.

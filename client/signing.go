@@ -151,9 +151,10 @@ func (s *Sender) getFee(request *PaymentRequest) uint64 {
 	return max(request.Fee, s.client.chain.GetLatestEpoch().MinFee)
 }
 
-// matchesRequest ignores the fee, which another device or a repeated call may choose differently.
 func matchesRequest(signed *protocol.Transfer, request *PaymentRequest) bool {
-	return signed.Recipient == request.Recipient && signed.Amount == request.Amount && getMemoText(signed) == canonicalizeText(request.Memo)
+	requested := request.buildTransfer()
+	requested.Memo = protocol.JoinMemo(request.Memo, protocol.Reference{})
+	return haveSameIntent(signed, &requested)
 }
 
 func (s *Sender) checkRequest(request *PaymentRequest) error {
@@ -189,6 +190,9 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 	}
 	if call.isBatch && !s.isBatchFunded(call, s.unspentBalance) {
 		return errBalanceChanged
+	}
+	if err := s.checkKinds(requests); err != nil {
+		return err
 	}
 	for _, request := range requests {
 		if !call.isBatch {
@@ -248,10 +252,9 @@ func (s *Sender) signChunk(call *signingCall, trackers []*tracker, count int, de
 
 // signRequest takes the lowest free nonce. The caller holds the mutex, and tracks the payment before releasing it.
 func (s *Sender) signRequest(request *PaymentRequest, maxExpiry uint64) *Payment {
-	transfer := protocol.Transfer{
-		Recipient: request.Recipient, Amount: request.Amount, Fee: s.getFee(request), Nonce: s.findFreeNonce(),
-		Expiry: min(s.computeExpiry(request.ExpiryBlocks), maxExpiry), Memo: protocol.JoinMemo(request.Memo, s.deriveReference(request.IdempotencyKey)),
-	}
+	transfer := request.buildTransfer()
+	transfer.Fee, transfer.Nonce, transfer.Expiry = s.getFee(request), s.findFreeNonce(), min(s.computeExpiry(request.ExpiryBlocks), maxExpiry)
+	transfer.Memo = protocol.JoinMemo(request.Memo, s.deriveReference(request.IdempotencyKey))
 	if s.nonces.Passed == transfer.Nonce && s.nonces.Passed > s.nonces.Recorded {
 		s.nonces.Passed++
 	}

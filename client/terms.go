@@ -1,0 +1,46 @@
+package client
+
+import (
+	"fmt"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// haveSameIntent ignores the fee and its payer, which another device or a repeated call may choose differently.
+func haveSameIntent(a, b *protocol.Transfer) bool {
+	depositA, _ := a.GetDeposit()
+	depositB, _ := b.GetDeposit()
+	return a.Recipient == b.Recipient && a.Amount == b.Amount && getMemoText(a) == getMemoText(b) && depositA == depositB
+}
+
+// checkKinds follows a read of the chain, because a new client knows only the genesis epoch.
+func (s *Sender) checkKinds(requests []*PaymentRequest) error {
+	for _, request := range requests {
+		transfer := request.buildTransfer()
+		transfer.Sender, transfer.Fee = s.key.PublicKey(), s.getFee(request)
+		if err := checkExecutable(s.client.chain.GetLatestEpoch(), &transfer); err != nil {
+			return fmt.Errorf("payment %q: %w", request.IdempotencyKey, err)
+		}
+	}
+	return nil
+}
+
+// checkExecutable refuses a transfer that is invalid in epoch, that would fail in every state and still cost its fee,
+// or whose stake would be locked without a bond. It ignores the signatures of the sender and the sponsor.
+func checkExecutable(epoch *protocol.Epoch, transfer *protocol.Transfer) error {
+	if err := epoch.CheckTransferFields(transfer); err != nil || epoch.GetVersion() < 3 {
+		return err
+	}
+	deposit, isDeposit := transfer.GetDeposit()
+	switch treasury := protocol.GetTreasuryAddress(); {
+	case !isDeposit && transfer.Recipient == treasury:
+		return fmt.Errorf("%w: the recipient %s is the treasury, which accepts only deposits", protocol.ErrInvalid, treasury)
+	case !isDeposit:
+	case transfer.Recipient != treasury || transfer.Amount != epoch.Configuration.BondAmount:
+		return fmt.Errorf("%w: the deposit pays %d to %s, expected the bond_amount %d to the treasury %s",
+			protocol.ErrInvalid, transfer.Amount, transfer.Recipient, epoch.Configuration.BondAmount, treasury)
+	case !deposit.Verify(epoch.GetChainID(), transfer.Sender):
+		return fmt.Errorf("%w: the deposit's keys did not sign for owner %s on chain %s", protocol.ErrInvalid, transfer.Sender.Address(), epoch.GetChainID())
+	}
+	return nil
+}
