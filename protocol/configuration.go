@@ -40,6 +40,7 @@ type Configuration struct {
 	ProducerShare uint64
 	// MinCommitteeSize lowers the bucket count of a small pool.
 	MinCommitteeSize uint64
+	Unit             Unit
 }
 
 // PaidProducer is a producer with the account that receives its share of the fees.
@@ -64,6 +65,7 @@ func (f *Configuration) transcode(c *codec) {
 	for _, field := range []*uint64{&f.EpochDurationMS, &f.UnbondingEpochs, &f.BondAmount, &f.ProducerShare, &f.MinCommitteeSize} {
 		c.codeUint64(field)
 	}
+	f.Unit.transcode(c)
 }
 
 // Hash returns the hash that operators sign.
@@ -129,6 +131,9 @@ func (f *Configuration) validate(poolSize int, depth uint64) error {
 		if producer.PayoutAddress == GetTreasuryAddress() {
 			return newInvalidError("the payout address of producer %q is the treasury", producer.Name)
 		}
+	}
+	if err := f.Unit.validate(); err != nil {
+		return err
 	}
 	parameters := f.getParameters(poolSize, depth)
 	return parameters.Validate()

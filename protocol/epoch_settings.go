@@ -7,6 +7,7 @@ type EpochSettings struct {
 	BondAmount       uint64 `json:"bond_amount,string"`
 	ProducerShare    uint64 `json:"producer_share"`
 	MinCommitteeSize uint64 `json:"min_committee_size"`
+	Unit             Unit   `json:"unit,omitzero"`
 	// PayoutAddresses is parallel to the producers.
 	PayoutAddresses []Address `json:"payout_addresses"`
 }
@@ -26,7 +27,7 @@ func (s *Spec) NewFirstConfiguration(settings *EpochSettings) *Configuration {
 	configuration := &Configuration{
 		Parameters: s.Parameters, SealKey: s.SealKey, Producers: make([]PaidProducer, len(s.Producers)),
 		EpochDurationMS: settings.EpochDurationMS, UnbondingEpochs: settings.UnbondingEpochs, BondAmount: settings.BondAmount,
-		ProducerShare: settings.ProducerShare, MinCommitteeSize: settings.MinCommitteeSize,
+		ProducerShare: settings.ProducerShare, MinCommitteeSize: settings.MinCommitteeSize, Unit: settings.Unit,
 	}
 	configuration.Parameters.CheckerCount, configuration.Parameters.PipelineDepth = 0, 0
 	for index := range s.Producers {
@@ -50,7 +51,7 @@ func (s *Spec) CheckEpochSettings(settings *EpochSettings) error {
 
 // GetEpochSettings is the inverse of Spec.NewFirstConfiguration.
 func (f *Configuration) GetEpochSettings() *EpochSettings {
-	settings := &EpochSettings{f.EpochDurationMS, f.UnbondingEpochs, f.BondAmount, f.ProducerShare, f.MinCommitteeSize, nil}
+	settings := &EpochSettings{f.EpochDurationMS, f.UnbondingEpochs, f.BondAmount, f.ProducerShare, f.MinCommitteeSize, f.Unit, nil}
 	for _, producer := range f.Producers {
 		settings.PayoutAddresses = append(settings.PayoutAddresses, producer.PayoutAddress)
 	}

@@ -75,7 +75,7 @@ func (n *migratedNetwork) newFirstConfiguration() protocol.Configuration {
 	spec := &n.genesis.Chain.Spec
 	configuration := protocol.Configuration{
 		Parameters: spec.Parameters, SealKey: spec.SealKey, EpochDurationMS: 20_000, UnbondingEpochs: 2, BondAmount: testBondAmount,
-		ProducerShare: 2000, MinCommitteeSize: uint64(spec.CheckerCount / spec.BucketCount * 3 / 4),
+		ProducerShare: 2000, Unit: protocol.Unit{Name: "INR", Decimals: 2}, MinCommitteeSize: uint64(spec.CheckerCount / spec.BucketCount * 3 / 4),
 	}
 	for index, producer := range spec.Producers {
 		configuration.Producers = append(configuration.Producers, protocol.PaidProducer{Producer: producer, PayoutAddress: testchain.GetAddress(9000 + uint64(index))})

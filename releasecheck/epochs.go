@@ -22,6 +22,10 @@ type epochSettings struct {
 	ProducerShare    uint64 `json:"producer_share"`
 	MinCommitteeSize uint64 `json:"min_committee_size"`
 	PayoutAddresses  []Hash `json:"payout_addresses"`
+	Unit             struct {
+		Name     string `json:"name"`
+		Decimals uint8  `json:"decimals"`
+	} `json:"unit"`
 }
 
 func (n *network) encodeConfiguration(settings *epochSettings) ([]byte, error) {
@@ -43,7 +47,7 @@ func (n *network) encodeConfiguration(settings *epochSettings) ([]byte, error) {
 	for _, value := range []uint64{settings.EpochDurationMS, settings.UnbondingEpochs, settings.BondAmount, settings.ProducerShare, settings.MinCommitteeSize} {
 		encoded = append(encoded, encodeU64(value)...)
 	}
-	return encoded, nil
+	return slices.Concat(encoded, encodeBytes([]byte(settings.Unit.Name)), []byte{settings.Unit.Decimals}), nil
 }
 
 func readConfiguration(d *decoder) *epochSettings {
@@ -55,6 +59,7 @@ func readConfiguration(d *decoder) *epochSettings {
 		return d.readHash()
 	})
 	settings.EpochDurationMS, settings.UnbondingEpochs, settings.BondAmount, settings.ProducerShare, settings.MinCommitteeSize = d.readU64(), d.readU64(), d.readU64(), d.readU64(), d.readU64()
+	settings.Unit.Name, settings.Unit.Decimals = string(d.readBytes(8)), d.readU8()
 	return settings
 }
 

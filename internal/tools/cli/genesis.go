@@ -104,6 +104,9 @@ func (s *genesisSummary) writeText(writer io.Writer) {
 func writeEpochSettings(writer io.Writer, settings *protocol.EpochSettings) {
 	fmt.Fprintf(writer, "Epochs        every %s; bond_amount %d, unbonding_epochs %d, min_committee_size %d\n",
 		time.Duration(settings.EpochDurationMS)*time.Millisecond, settings.BondAmount, settings.UnbondingEpochs, settings.MinCommitteeSize)
+	if settings.Unit.Name != "" {
+		fmt.Fprintf(writer, "Unit          an amount of 1 is %s\n", settings.Unit.FormatAmount(1))
+	}
 	fmt.Fprintf(writer, "Rewards       %d of %d to the producers\n", settings.ProducerShare, protocol.ProducerShareDenominator)
 	for index, address := range settings.PayoutAddresses {
 		fmt.Fprintf(writer, "              producer %d to %s\n", index, address)

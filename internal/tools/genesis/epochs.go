@@ -20,6 +20,7 @@ const DefaultTestBondAmount = 1_000_000
 type EpochOptions struct {
 	Duration                    time.Duration
 	UnbondingEpochs, BondAmount uint64
+	Unit                        protocol.Unit
 }
 
 // IsVersion3 reports whether any option is set.
@@ -32,7 +33,7 @@ func GetEpochOptions(chain *protocol.Chain) EpochOptions {
 		return EpochOptions{}
 	}
 	configuration := state.Record.Configuration
-	return EpochOptions{time.Duration(configuration.EpochDurationMS) * time.Millisecond, configuration.UnbondingEpochs, configuration.BondAmount}
+	return EpochOptions{time.Duration(configuration.EpochDurationMS) * time.Millisecond, configuration.UnbondingEpochs, configuration.BondAmount, configuration.Unit}
 }
 
 // AddEpochFlags defines the flags of options. Each selects protocol version 3.
@@ -40,6 +41,8 @@ func AddEpochFlags(flags *pflag.FlagSet, options *EpochOptions) {
 	flags.Var((*epochDurationFlag)(&options.Duration), "epoch-duration", "run protocol version 3 with epochs of this length (24h if only another flag selects that version)")
 	flags.Var((*positiveFlag)(&options.UnbondingEpochs), "unbonding-epochs", "protocol version 3: epochs until a stake is repaid after its exit (28 if omitted)")
 	flags.Var((*positiveFlag)(&options.BondAmount), "bond-amount", fmt.Sprintf("protocol version 3: the stake of one checker (%d on a test network if omitted)", DefaultTestBondAmount))
+	flags.StringVar(&options.Unit.Name, "unit", "", "protocol version 3: the `name` that wallets show after an amount, such as INR")
+	flags.Uint8Var(&options.Unit.Decimals, "unit-decimals", 0, "protocol version 3: the decimal places of --unit, such as 2 if the smallest unit is a hundredth of it")
 }
 
 // RewardOptions holds the remaining choices of configuration 0. The zero value selects the defaults.
@@ -62,6 +65,7 @@ func NewEpochSettings(spec *protocol.Spec, epochs EpochOptions, rewards RewardOp
 	settings := protocol.NewDefaultEpochSettings()
 	settings.EpochDurationMS = cmp.Or(uint64(epochs.Duration.Milliseconds()), settings.EpochDurationMS)
 	settings.UnbondingEpochs = cmp.Or(epochs.UnbondingEpochs, settings.UnbondingEpochs)
+	settings.Unit = epochs.Unit
 	settings.ProducerShare = *cmp.Or(rewards.ProducerShare, &settings.ProducerShare)
 	settings.MinCommitteeSize = cmp.Or(rewards.MinCommitteeSize, spec.GetDefaultMinCommitteeSize())
 	if settings.BondAmount = cmp.Or(epochs.BondAmount, DefaultTestBondAmount); epochs.BondAmount == 0 && !spec.IsTestNetwork {

@@ -57,6 +57,7 @@ export const Configuration = struct({
   bondAmount: u64,
   producerShare: u64,
   minCommitteeSize: u64,
+  unit: struct({ name: boundedBytes(8), decimals: unsigned(1, 0, 18) }),
 });
 export type Configuration = Decoded<typeof Configuration>;
 

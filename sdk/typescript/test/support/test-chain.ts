@@ -123,7 +123,7 @@ export class TestChain {
     const latest = getLatestEpoch(this.chain);
     const pool = getElement(this.pools, latest.index).filter((_, index) => !removed.includes(index));
     for (const index of added) pool.splice(index, 0, this.keyCount++);
-    const settings = { version: 3, sequence: 0n, sealKey: spec.sealKey, epochDurationMs: 86_400_000n, unbondingEpochs: 2n, bondAmount: 100n, producerShare: 0n, minCommitteeSize: 1n };
+    const settings = { version: 3, sequence: 0n, sealKey: spec.sealKey, epochDurationMs: 86_400_000n, unbondingEpochs: 2n, bondAmount: 100n, producerShare: 0n, unit: { name: new TextEncoder().encode('INR'), decimals: 2 }, minCommitteeSize: 1n };
     const configuration = { ...settings, parameters: { ...latest.parameters, ...parameters }, producers: spec.producers.map((producer) => ({ ...producer, payoutAddress: getTestAddress(0) })) };
     const record = {
       previousHash: latest.index === 0 ? id : latest.hash,
