@@ -53,14 +53,25 @@ func (s *epochSet) loadStored() {
 	}
 }
 
-// addProof verifies and saves the next epoch. It ignores a known one.
+// addPage verifies and saves the epochs of page. It holds the mutex throughout, so that a read that is hedged meanwhile
+// waits in loadStored and does not download the page again.
+func (s *epochSet) addPage(page *api.EpochPage) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, served := range page.Epochs {
+		if err := s.addProof(served.Proof); err != nil {
+			return fmt.Errorf("epoch %d: %w", served.Index, err)
+		}
+	}
+	return nil
+}
+
+// addProof verifies and saves the next epoch. It ignores a known one. The caller holds the mutex or is the only user of s.
 func (s *epochSet) addProof(encoded []byte) error {
 	var proof protocol.EpochProof
 	if err := protocol.Decode(encoded, &proof); err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	if proof.Record.Index < s.getNextIndex() {
 		return nil
 	}
@@ -81,6 +92,7 @@ func (s *epochSet) fetchEpochs(ctx context.Context, endpoint *Endpoint, isSatisf
 		return err
 	}
 	defer unlock()
+	s.loadStored()
 	if isSatisfied != nil && isSatisfied() {
 		return nil
 	}
@@ -90,10 +102,8 @@ func (s *epochSet) fetchEpochs(ctx context.Context, endpoint *Endpoint, isSatisf
 		if err != nil {
 			return err
 		}
-		for _, served := range page.Epochs {
-			if err := s.addProof(served.Proof); err != nil {
-				return endpoint.wrapError(fmt.Errorf("epoch %d: %w", served.Index, err))
-			}
+		if err := s.addPage(page); err != nil {
+			return endpoint.wrapError(err)
 		}
 		if !page.HasMore || s.getNextIndex() == firstIndex {
 			return nil

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -176,4 +178,43 @@ func TestStoreThatMissedEpochsMovesToASuccessorWithPredecessorEpochs(t *testing.
 	f.requireSuccess(err)
 	_, err = reopened.VerifyReceipt(receipt)
 	f.requireSuccess(err)
+}
+
+// slowEpochStore calls onSave before it saves an epoch.
+type slowEpochStore struct {
+	client.MemoryStore
+	onSave func()
+}
+
+func (s *slowEpochStore) Save(key string, value []byte) error {
+	if strings.HasPrefix(key, "epoch-") {
+		s.onSave()
+	}
+	return s.MemoryStore.Save(key, value)
+}
+
+func TestReadThatIsHedgedDuringTheVerificationOfEpochsDownloadsNone(t *testing.T) {
+	f := newEpochFixture(t)
+	f.addPayment(0, 0)
+	f.addPayment(30, 1)
+	var readCount, downloadCount atomic.Int32
+	isSaving, isHedged, node := make(chan struct{}), make(chan struct{}), f.handler
+	f.handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/v1/epochs") {
+			downloadCount.Add(1)
+		} else if strings.HasPrefix(request.URL.Path, "/v1/transactions") && readCount.Add(1) == 2 {
+			<-isSaving
+			close(isHedged)
+		}
+		node.ServeHTTP(writer, request)
+	})
+	awaitHedge := sync.OnceFunc(func() { close(isSaving); <-isHedged })
+	// The delay only makes a second download likely. No timing causes one.
+	store := &slowEpochStore{onSave: func() { awaitHedge(); time.Sleep(2 * time.Millisecond) }}
+	reader, err := client.Open(t.Context(), client.Config{GenesisHash: f.Chain.ID, Genesis: f.Genesis.Light(), Endpoints: []string{f.serve(nil), f.serve(nil)}, Store: store})
+	f.requireSuccess(err)
+	f.requireSuccess(f.readLatestReceipt(reader))
+	if count := downloadCount.Load(); count != 1 {
+		t.Errorf("the endpoints got %d requests for epochs, expected 1", count)
+	}
 }
