@@ -21,7 +21,7 @@ async function createHistory(incomingCount: number): Promise<MockNetwork> {
   return network;
 }
 
-test('a stalled body times out and is cancelled, although the platform ignores the signal', { timeout: 30_000 }, async () => {
+test('a stalled body times out and is cancelled, although the platform ignores the signal', async () => {
   let isCancelled = false;
   const body = new ReadableStream({ start: (controller) => controller.enqueue(Uint8Array.of(1)), cancel: () => void (isCancelled = true) });
   for (const fetchUrl of [() => Promise.resolve(new Response(body)), () => new Promise<never>(() => undefined)]) {
@@ -68,7 +68,7 @@ test('a later page is repeated after a rate limit, and a first page while the en
   assert.deepEqual([(await (await openWallet(network, options)).send(REQUEST)).state, laterPageCount], ['final', 4]);
 });
 
-test('the genesis comes from another endpoint if the first is silent', { timeout: 50_000 }, async () => {
+test('the genesis comes from another endpoint if the first is silent', async () => {
   const network = new MockNetwork();
   network.behaviors.producer0 = neverRespond;
   await network.openClient();

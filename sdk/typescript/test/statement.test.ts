@@ -17,8 +17,9 @@ const MERCHANT = getTestAddress(MERCHANT_INDEX);
 class MerchantNetwork extends MockNetwork {
   storage = new MemoryStorage();
 
-  /** Adds a block with the transfers in their order, and returns its header. */
+  /** Adds a block with the transfers in their order, and returns its header. Its timestamp is after the previous block's. */
   async addTransfers(...rows: [sender: number, recipient: number, amount: bigint, nonce: bigint, fee?: bigint][]) {
+    await sleep(1);
     const transfers = await Promise.all(rows.map(([sender, recipient, amount, nonce, fee = 0n]) =>
       signTransfer(this.testChain.chain.id, getTestSigner(sender), { recipient: getTestAddress(recipient), amount, fee, nonce, expiry: 1000n, memo: new Uint8Array() })));
     this.blocks.push(this.testChain.buildBlock(this.latestBlock, transfers));

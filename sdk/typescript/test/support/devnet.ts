@@ -9,6 +9,9 @@ import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 import { getElement } from '../../src/errors.ts';
 import { LightClient, MemoryStorage, type ClientOptions } from '../../src/index.ts';
+import { restoreRealClock } from './virtual-clock.ts';
+
+restoreRealClock();
 
 export const runCommand = promisify(execFile);
 export const PACKAGE_DIRECTORY = fileURLToPath(new URL('../..', import.meta.url));

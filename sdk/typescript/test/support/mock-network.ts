@@ -10,6 +10,7 @@ import { AccountProof, Certificate, EpochProof, InclusionList, Receipt, Transact
 import { involvesAccount } from '../../src/protocol/transfer.ts';
 import { deriveTrieKey } from '../../src/protocol/trie.ts';
 import { getTestAddress, TestChain, type EpochChange, type TestBlock } from './test-chain.ts';
+import './virtual-clock.ts';
 
 /** A request to one mock node. */
 export interface MockRequest {

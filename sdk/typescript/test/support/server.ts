@@ -3,6 +3,9 @@ import { createServer } from 'node:http';
 import type { AddressInfo } from 'node:net';
 import { text } from 'node:stream/consumers';
 import type { TestContext } from 'node:test';
+import { restoreRealClock } from './virtual-clock.ts';
+
+restoreRealClock();
 
 /** Serves `answerRequest` on loopback until the test ends, and returns its URL. `body` is undefined for a GET. */
 export async function startServer(context: TestContext, answerRequest: (path: string, body: string | undefined) => Response | Promise<Response>): Promise<string> {
