@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { verifyCertificateAnswer } from '../src/client/answers.ts';
 import { getElement } from '../src/errors.ts';
 import { applyEpochProof, Certificate, encode, EpochProof, MemoryStorage, Receipt, verifyGenesis, Wallet, type KeyValueStorage, type Transfer } from '../src/node.ts';
@@ -42,6 +43,23 @@ test('a phone that paid before the migration and missed 30 epochs pays with its 
   const client = await network.openClient({ storage });
   for (const number of [20n, 5n, 31n, 6n]) assert.equal((await client.getBlock(number)).signerCount, 24);
   assert.equal(countEpochRequests(network), 4);
+});
+
+test('a slow phone downloads each epoch once, and stays with its endpoint', async () => {
+  // The account's block is of epoch 29, and the receipt's of epoch 30.
+  for (const [slowKeys, writeMs] of [[/epochs.*\/29$/, 600], [/epochs.*\/\d+$/, 400]] as const) {
+    const [network, items] = [createNetwork(0), new MemoryStorage()];
+    const storage: KeyValueStorage = {
+      getItem: (key) => items.getItem(key),
+      removeItem: (key) => items.removeItem(key),
+      setItem: (key, value) => (slowKeys.test(key) ? sleep(writeMs).then(() => items.setItem(key, value)) : items.setItem(key, value)),
+    };
+    const wallet = new Wallet(await network.openClient({ storage }), getTestSigner(0));
+    for (let count = 0; count < 30; count++) network.addEpoch(count === 0 ? {} : CHURN);
+    assert.equal((await wallet.send(REQUEST)).state, 'final');
+    const accountReads = network.requestLog.filter((entry) => /accounts\/\w+$/.test(entry));
+    assert.deepEqual([countEpochRequests(network), [...new Set(accountReads.map((entry) => entry.split('/')[0]))]], [4, ['producer0']], String(slowKeys));
+  }
 });
 
 test('concurrent reads download a new epoch once, and a second tab takes it from the storage', async () => {

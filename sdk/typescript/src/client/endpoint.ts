@@ -95,7 +95,7 @@ export interface RequestOptions {
   /** Receives the duration of a request with a 2xx response. */
   onAnswer?: (durationMs: number) => void;
   /** Called when the verification of an answer waits for the proof of an epoch. `signal` also ends that wait. */
-  onEpochSearch?: () => void;
+  onEpochSearch?: (getEpochCount: () => number) => void;
 }
 
 /** One node's HTTP API. */

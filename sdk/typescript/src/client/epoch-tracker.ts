@@ -39,7 +39,7 @@ export class EpochTracker {
   /** Adds the epochs up to that of `header`, if the chain lacks it. A failure or an abort leaves it unknown, and is no error. */
   async fetchEpochOf(header: Header, { signal, onEpochSearch }: RequestOptions): Promise<void> {
     if (!hasUnknownEpoch(this.chain, header)) return;
-    onEpochSearch?.();
+    onEpochSearch?.(() => this.chain.epochs.length);
     const [hash, wait] = [header.registryHash, createDeadline(Infinity, signal)];
     const search = this.searches.get(hash) ?? this.startSearch(hash);
     search.waiterCount++;

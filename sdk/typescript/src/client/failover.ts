@@ -1,12 +1,12 @@
 import { BucketchainError, hasErrorCode } from '../errors.ts';
 import { EndpointError, isEndpointFault, type Endpoint, type RequestOptions } from './endpoint.ts';
-import { createDeadline, sleep, sleepExtensibly, waitForAbort, type HedgeTimer } from './timers.ts';
+import { createDeadline, sleepExtensibly, waitForAbort, waitForStall, type HedgeTimer } from './timers.ts';
 
 /** The most endpoints of one pool that a read tries, which bounds its duration when many are down. */
 const MAX_ATTEMPT_COUNT = 8;
 /** How long a failure or an overdue answer keeps an endpoint behind the others. */
 const PENALTY_MS = 10_000;
-/** How long an answer may wait for the proof of its epoch before the next endpoint is asked too. It doubles with each attempt. */
+/** How long an answer may wait for the proof of its epoch, with no epoch added meanwhile, before the next endpoint is asked too. It doubles with each attempt. */
 const EPOCH_SEARCH_DELAY_MS = 500;
 
 /** The endpoints of one role. */
@@ -89,7 +89,7 @@ export async function requestWithFailover<T>(pools: EndpointPool[], request: End
     let extraDelayMs = 0;
     // Only this endpoint may claim that epoch.
     const searchDelayMs = EPOCH_SEARCH_DELAY_MS * 2 ** attempts.length;
-    const onEpochSearch = () => void sleep(searchDelayMs, turn.signal).then(turn.cancel);
+    const onEpochSearch = (getEpochCount: () => number) => void waitForStall(getEpochCount, searchDelayMs, turn.signal).then(turn.cancel);
     attempts.push(attemptRequest(endpoint, { onDownload: (downloadMs) => (extraDelayMs = downloadMs), onEpochSearch }).finally(turn.cancel));
     await sleepExtensibly(() => delayMs + extraDelayMs, turn.signal);
     // The time to verify an answer is not the endpoint's.

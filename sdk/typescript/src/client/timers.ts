@@ -55,6 +55,14 @@ export async function sleepExtensibly(getDurationMs: () => number, signal: Abort
   }
 }
 
+/** Resolves when `signal` aborts, or after the first `intervalMs` that leaves `getProgress()` unchanged. */
+export async function waitForStall(getProgress: () => number, intervalMs: number, signal: AbortSignal): Promise<void> {
+  for (let progress = NaN; !signal.aborted && progress !== getProgress(); ) {
+    progress = getProgress();
+    await sleep(intervalMs, signal);
+  }
+}
+
 const FIRST_BACKOFF_STEP_MS = 500;
 export const MAX_BACKOFF_STEP_MS = 4000;
 
