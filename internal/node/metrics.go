@@ -36,6 +36,19 @@ func registerMeshMetrics(registry *prometheus.Registry, network *transport.Netwo
 	addCounter("received_bytes", "TCP payload received from peers, with TLS overhead.", func(s transport.Statistics) uint64 { return s.ReceivedBytes })
 	addCounter("dropped_frames", "Messages dropped before they were sent.", func(s transport.Statistics) uint64 { return s.DroppedFrames })
 	addCounter("connections", "Connections to peers that were opened.", func(s transport.Statistics) uint64 { return s.Connections })
+	addCounter("writes", "Writes to peers' sockets. One holds the messages that were queued together.", func(s transport.Statistics) uint64 { return s.Writes })
+	labels := []string{"direction", "type"}
+	messages := prometheus.NewDesc("bucketchain_mesh_messages_total", "Messages to and from peers, by type.", labels, nil)
+	bytes := prometheus.NewDesc("bucketchain_mesh_message_bytes_total", "Encoded size of the messages to and from peers, by type.", labels, nil)
+	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		sent, received := network.ListTraffic()
+		for direction, list := range map[string][]transport.Traffic{"sent": sent, "received": received} {
+			for _, traffic := range list {
+				metrics <- prometheus.MustNewConstMetric(messages, prometheus.CounterValue, float64(traffic.MessageCount), direction, traffic.TypeName)
+				metrics <- prometheus.MustNewConstMetric(bytes, prometheus.CounterValue, float64(traffic.ByteCount), direction, traffic.TypeName)
+			}
+		}
+	}))
 }
 
 // registerStatusMetrics adds the gauges that every role has.

@@ -170,6 +170,7 @@ func (c *connection) writeBatch(isBulkDeferred bool, onBlock func()) (hasMore bo
 	if isLast {
 		batch = appendChunk(batch, chunkClose, nil)
 	}
+	c.mesh.writes.Add(1)
 	err := c.writeDeadline.extend(now, writeTimeout, c.socket.SetWriteDeadline)
 	if err == nil {
 		err = c.socket.writeBatch(buffer.ciphertext[:0], func() error { return c.writeRecords(batch) }, onBlock)

@@ -30,6 +30,8 @@ type Handler interface {
 // Statistics are a mesh's cumulative counters. Byte counts are TCP payload, with TLS overhead.
 type Statistics struct {
 	SentBytes, ReceivedBytes, DroppedFrames, Connections uint64
+	// Writes counts the batches that were written to sockets. One holds the messages that were queued together.
+	Writes uint64
 }
 
 // Mesh keeps one connection to each reachable peer. It is safe for concurrent use.
@@ -53,7 +55,7 @@ type Mesh struct {
 	reassembly          reassemblyBudget
 	unassignedLeafCount atomic.Int32
 
-	sentBytes, receivedBytes, droppedFrames, connections atomic.Uint64
+	sentBytes, receivedBytes, droppedFrames, connections, writes atomic.Uint64
 }
 
 // link is the state of one peer.
@@ -134,7 +136,7 @@ func (m *Mesh) Send(peer wire.Peer, priority wire.Priority, frame []byte) bool {
 func (m *Mesh) GetStatistics() Statistics {
 	return Statistics{
 		SentBytes: m.sentBytes.Load(), ReceivedBytes: m.receivedBytes.Load(),
-		DroppedFrames: m.droppedFrames.Load(), Connections: m.connections.Load(),
+		DroppedFrames: m.droppedFrames.Load(), Connections: m.connections.Load(), Writes: m.writes.Load(),
 	}
 }
 

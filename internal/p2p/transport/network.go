@@ -19,6 +19,8 @@ const (
 type Network struct {
 	mesh *Mesh
 	loop eventloop.Loop
+
+	sent, received trafficTable
 }
 
 // NewNetwork returns a network that connects once Run is called.
@@ -47,6 +49,7 @@ func (n *Network) Send(message wire.Message, peers ...wire.Peer) {
 		envelope = (*wire.Envelope)(bulk)
 	}
 	var frame []byte
+	queuedCount := 0
 	for _, peer := range peers {
 		current := n.mesh.links[peer].current.Load()
 		if current == nil {
@@ -56,10 +59,17 @@ func (n *Network) Send(message wire.Message, peers ...wire.Peer) {
 			frame = wire.Encode(message)
 		}
 		if envelope == nil {
-			n.mesh.Send(peer, priority, frame)
+			if !n.mesh.Send(peer, priority, frame) {
+				continue
+			}
 		} else if !current.enqueueEnvelope(priority, wire.Peer(envelope.Origin), frame) {
 			n.mesh.droppedFrames.Add(1)
+			continue
 		}
+		queuedCount++
+	}
+	if queuedCount > 0 {
+		n.sent.addFrame(frame, queuedCount)
 	}
 }
 
@@ -93,6 +103,7 @@ func (d *dispatcher) HandleFrame(peer wire.Peer, frame []byte) error {
 		d.mesh.config.Logger.Warn("closing the connection of a peer that sent a malformed message", "peer", d.mesh.getName(peer), "error", err)
 		return err
 	}
+	d.received.addFrame(frame, 1)
 	slotCount := min(deliverySlotCount, 1+len(frame)/deliverySlotSize)
 	d.post(peer, slotCount, func() { d.handler.HandleMessage(peer, message) })
 	return nil

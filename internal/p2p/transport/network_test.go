@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -66,6 +67,14 @@ func TestNetworkDeliversMessagesAndDisconnectsOnMalformedBytes(t *testing.T) {
 		if request, isRequest := receive(t, handlers[1]).(*wire.FinalRequest); !isRequest || request.Number != number {
 			t.Fatalf("message %d is %+v", number, request)
 		}
+	}
+	expected := []Traffic{{TypeName: "FinalRequest", MessageCount: 500}}
+	for number := range uint64(500) {
+		expected[0].ByteCount += uint64(len(wire.Encode(&wire.FinalRequest{Number: number})))
+	}
+	sent, _ := networks[0].ListTraffic()
+	if _, received := networks[1].ListTraffic(); !slices.Equal(sent, expected) || !slices.Equal(received, expected) {
+		t.Errorf("the sent traffic is %v and the received %v, expected %v", sent, received, expected)
 	}
 	networks[0].mesh.Send(peers[1], wire.Urgent, []byte{0xff})
 	expectEvent("disconnect")

@@ -72,6 +72,9 @@ func ListMessageTypes() []reflect.Type {
 	return types
 }
 
+// GetTypeName returns the name of the struct with a registered type byte.
+func GetTypeName(code byte) string { return typesByCode[code].structType.Name() }
+
 // GetPriority returns the priority of the message's type.
 func GetPriority(message Message) Priority { return typesByStruct[reflect.TypeOf(message)].priority }
 
