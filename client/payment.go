@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -54,6 +55,8 @@ var (
 	ErrIncompleteHistory = errors.New("no endpoint proves that the order is unpaid")
 	// ErrHighFee reports a fee that needs PaymentRequest.AllowHighFee.
 	ErrHighFee = errors.New("the fee is implausibly high")
+	// ErrTooLate reports an unpaid request whose PaymentRequest.Deadline has passed.
+	ErrTooLate = errors.New("the payment request has expired")
 	// ErrUnknownPayment reports an idempotency key that names no payment.
 	ErrUnknownPayment = errors.New("no payment has the idempotency key")
 	// ErrTooManyPayments reports that the sender already tracks its maximum of open payments.
@@ -89,6 +92,9 @@ type PaymentRequest struct {
 	// ExpiryBlocks is the count of blocks after the latest that may execute the transfer. The default spans 2 minutes.
 	// A payment under a reservation expires with that at the latest.
 	ExpiryBlocks uint64
+	// Deadline, unless zero, limits the expiry to the blocks that are due before it. The chain's timestamps decide, not
+	// the local clock. If no such block is left, the error is ErrTooLate, but a payment of the key is still returned.
+	Deadline time.Time
 	// Deposit makes the transfer the deposit of a new bond, whose owner is the sender. Recipient must then be
 	// protocol.GetTreasuryAddress(), and Amount the epoch's bond_amount.
 	Deposit *protocol.Deposit

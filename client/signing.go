@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -195,6 +194,9 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 		return err
 	}
 	for _, request := range requests {
+		if s.computeLastNumber(request.Deadline) <= s.estimateLatestNumber() {
+			return fmt.Errorf("%w at %s", ErrTooLate, request.Deadline.UTC().Format(time.RFC3339))
+		}
 		if !call.isBatch {
 			if err := s.checkFeeIsFunded(request, call.balanceRead); err != nil {
 				return err
@@ -253,7 +255,7 @@ func (s *Sender) signChunk(call *signingCall, trackers []*tracker, count int, de
 // signRequest takes the lowest free nonce. The caller holds the mutex, and tracks the payment before releasing it.
 func (s *Sender) signRequest(request *PaymentRequest, maxExpiry uint64) *Payment {
 	transfer := request.buildTransfer()
-	transfer.Fee, transfer.Nonce, transfer.Expiry = s.getFee(request), s.findFreeNonce(), min(s.computeExpiry(request.ExpiryBlocks), maxExpiry)
+	transfer.Fee, transfer.Nonce, transfer.Expiry = s.getFee(request), s.findFreeNonce(), min(s.computeExpiry(request.ExpiryBlocks), s.computeLastNumber(request.Deadline), maxExpiry)
 	transfer.Memo = protocol.JoinMemo(request.Memo, s.deriveReference(request.IdempotencyKey))
 	if s.nonces.Passed == transfer.Nonce && s.nonces.Passed > s.nonces.Recorded {
 		s.nonces.Passed++
@@ -271,14 +273,4 @@ func (s *Sender) signRequest(request *PaymentRequest, maxExpiry uint64) *Payment
 func (s *Sender) isOwnOpenNonce(nonce uint64) bool {
 	open := s.byNonce[nonce]
 	return open != nil && (nonce >= s.nonces.Next || open.payment.hasConfirmedNonce && open.request.IdempotencyKey != "")
-}
-
-// computeExpiry allows for the blocks since the sender last saw the chain. The caller holds the mutex.
-func (s *Sender) computeExpiry(blockCount uint64) uint64 {
-	latest, interval := s.client.getLatestNumber(), s.client.chain.GetLatestEpoch().BlockInterval()
-	if age := time.Since(s.proofTime); age > 0 && age < maxProofAge+requestTimeout {
-		latest = max(latest, s.proofNumber+uint64(age/interval))
-	}
-	blockCount = cmp.Or(blockCount, max(uint64(defaultExpiry/interval), minExpiryBlocks))
-	return latest + min(blockCount, math.MaxUint64-latest)
 }

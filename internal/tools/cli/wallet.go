@@ -21,7 +21,7 @@ func newWalletCommand() *cobra.Command {
 	group := newGroupCommand("wallet", "Pay, and verify balances and receipts, with the light client",
 		newWalletNewCommand(), newWalletRestoreCommand(), newWalletPhraseCommand(), newWalletAddressCommand(), newWalletBalanceCommand(),
 		newWalletSendCommand(), newWalletSendBatchCommand(), newWalletVerifyCommand(), newWalletHistoryCommand(),
-		newWalletStatementCommand(), newWalletWatchCommand())
+		newWalletRequestCommand(), newWalletRequestStatusCommand(), newWalletRefundCommand(), newWalletStatementCommand(), newWalletWatchCommand())
 	group.PersistentPreRunE = rejectEmptyFlags
 	return group
 }

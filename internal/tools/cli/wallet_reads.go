@@ -40,7 +40,7 @@ func newWalletBalanceCommand() *cobra.Command {
 		if account == nil {
 			return err
 		}
-		view := wallet.NewBalanceView(account, err != nil)
+		view := wallet.NewBalanceView(account, lightClient.Chain().GetUnit(), err != nil)
 		return errors.Join(output.PrintResult(view, view.WriteText), err)
 	}
 	return command
@@ -68,7 +68,7 @@ func newWalletHistoryCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		view := wallet.NewHistoryView(address, page)
+		view := wallet.NewHistoryView(address, lightClient.Chain().GetUnit(), page)
 		return output.PrintResult(view, view.WriteText)
 	}
 	return command

@@ -105,11 +105,12 @@ type sendJob struct {
 	request     client.PaymentRequest
 	timeout     time.Duration
 	receiptPath string
+	isInvoice   bool
 }
 
 func newWalletSendCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "send --to ADDRESS --amount N",
+		Use:   "send {--to ADDRESS --amount N | --request URI}",
 		Short: "Send a transfer and print its verified receipt",
 		Long: "Send a transfer and print its verified receipt. If blocks pass the transfer by,\n" +
 			"it goes through checkers. The exit status is zero only if the money moved.",
@@ -121,15 +122,22 @@ func newWalletSendCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.request.IdempotencyKey, "id", "", "idempotency `key`, such as an order number: the same key never pays twice, unless --new-id is passed for one that another wallet has used (default: a fresh one)")
 	command.Flags().DurationVar(&job.timeout, "timeout", defaultSendTimeout, "longest wait for the receipt")
 	command.Flags().StringVar(&job.receiptPath, "receipt", "", "save the receipt, for 'wallet verify', to `file`")
-	command.MarkFlagsOneRequired("to", "to-test-account")
-	requireFlags(command, "amount")
+	uri := addInvoiceFlag(command, "pay this payment request, once; with --amount, only if that is its amount")
+	command.MarkFlagsMutuallyExclusive("request", "new-id")
+	command.MarkFlagsOneRequired("to", "to-test-account", "request")
+	command.MarkFlagsOneRequired("amount", "request")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		job.request = flags.buildRequest()
 		job.request.Amount, job.request.Memo = transfer.amount.value, transfer.memo
 		if wallet.HasControlCharacter(job.request.IdempotencyKey) {
 			return fmt.Errorf("--id %q has a control character; remove it", job.request.IdempotencyKey)
 		}
-		if job.request.Recipient, err = transfer.getRecipient(protocol.ParseChecksummedAddress); err != nil {
+		if uri.invoice != nil {
+			job.request.Recipient, err = uri.invoice.Recipient, uri.checkAmount(transfer.amount)
+		} else {
+			job.request.Recipient, err = transfer.getRecipient(protocol.ParseChecksummedAddress)
+		}
+		if err != nil {
 			return err
 		}
 		if err := wallet.CheckReceiptPath(job.receiptPath); err != nil {
@@ -137,6 +145,13 @@ func newWalletSendCommand() *cobra.Command {
 		}
 		if job.payer, err = flags.openPayer(command, job.timeout, transfer.testRecipient.isSet, job.request); err != nil {
 			return err
+		}
+		if uri.invoice != nil {
+			terms, err := job.client.BuildInvoiceRequest(uri.invoice)
+			if err != nil {
+				return err
+			}
+			job.request, job.isInvoice = replaceTerms(job.request, terms), true
 		}
 		return job.sendPayment(command.Context(), output)
 	}
@@ -176,16 +191,20 @@ func (j *sendJob) sendPayment(ctx context.Context, output *Output) error {
 	if payment.State == "" {
 		return addFlagHint(sendError)
 	}
+	keyFlag := fmt.Sprintf("--id %q", payment.IdempotencyKey)
+	if j.isInvoice {
+		keyFlag = "the same --request"
+	}
 	if errors.Is(sendError, client.ErrNotExecuted) {
-		sendError = errors.Join(sendError, fmt.Errorf("to retry without paying twice, repeat the command with --id %q --allow-retry", payment.IdempotencyKey))
+		sendError = errors.Join(sendError, fmt.Errorf("to retry without paying twice, repeat the command with %s --allow-retry", keyFlag))
 	} else if sendError != nil {
-		sendError = errors.Join(sendError, payment.LastError, fmt.Errorf("to continue without paying twice, repeat the command with --id %q", payment.IdempotencyKey))
+		sendError = errors.Join(sendError, payment.LastError, fmt.Errorf("to continue without paying twice, repeat the command with %s", keyFlag))
 	}
 	view, err := wallet.NewPaymentView(j.client, &payment)
 	err = errors.Join(sendError, err, output.PrintResult(view, view.WriteText))
 	if payment.Receipt != nil && j.receiptPath != "" {
 		if saveError := wallet.SaveReceipt(j.receiptPath, payment.Receipt.Encode()); saveError != nil {
-			return errors.Join(err, fmt.Errorf("the payment is %s but its receipt is not saved; repeat the command with --id %q: %w", payment.State, payment.IdempotencyKey, saveError))
+			return errors.Join(err, fmt.Errorf("the payment is %s but its receipt is not saved; repeat the command with %s: %w", payment.State, keyFlag, saveError))
 		}
 	}
 	return err

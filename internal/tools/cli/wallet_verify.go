@@ -29,13 +29,16 @@ func newWalletVerifyCommand() *cobra.Command {
 	var expected client.Expectation
 	command.Flags().StringVar(&expected.IdempotencyKey, "id", "", "the `key` that the payer had to pass to 'wallet send --id'")
 	command.Flags().BoolVar(&expected.AllowAnyOrder, "any-order", false, "accept the receipt of any order; you must then accept each transfer ID only once")
+	uri := addInvoiceFlag(command, "the payment request that the transfer must have paid in time")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		content, err := os.ReadFile(arguments[0])
 		if err != nil {
 			return err
 		}
 		chain, receipt, err := network.verifyReceiptFile(command.Context(), content)
-		if err == nil {
+		if err == nil && uri.invoice != nil {
+			err = errors.Join(uri.checkAmount(transfer.amount), uri.checkReceipt(chain, receipt))
+		} else if err == nil {
 			err = transfer.checkReceipt(command, receipt, expected)
 		}
 		if err != nil {

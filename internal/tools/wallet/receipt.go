@@ -61,10 +61,11 @@ func (c CommitteeView) String() string {
 // ReceiptView is the printed form of a verified receipt with its signers.
 type ReceiptView struct {
 	TransactionView
-	PoolSignerCount int `json:"pool_signer_count"`
-	CheckerCount    int `json:"checker_count"`
-	PoolQuorum      int `json:"pool_quorum"`
-	BucketCount     int `json:"bucket_count"`
+	Unit            protocol.Unit `json:"unit,omitzero"`
+	PoolSignerCount int           `json:"pool_signer_count"`
+	CheckerCount    int           `json:"checker_count"`
+	PoolQuorum      int           `json:"pool_quorum"`
+	BucketCount     int           `json:"bucket_count"`
 	// Committee verified the transaction's bucket, and WeakestCommittee has the fewest signers beyond its quorum.
 	Committee        CommitteeView   `json:"committee"`
 	WeakestCommittee CommitteeView   `json:"weakest_committee"`
@@ -78,7 +79,7 @@ func NewReceiptView(chain *protocol.Chain, receipt *client.Receipt) (*ReceiptVie
 		return nil, fmt.Errorf("transfer %s is %s in number %d, but its signers cannot be counted: %w", receipt.ID, receipt.Proof.Result, receipt.Certificate.Header.Number, err)
 	}
 	view := &ReceiptView{
-		TransactionView: NewTransactionView(receipt), PoolSignerCount: tally.PoolSignerCount, CheckerCount: int(chain.GetEpoch(receipt.Certificate.Header.Number).CheckerCount),
+		TransactionView: NewTransactionView(receipt), Unit: chain.GetUnit(), PoolSignerCount: tally.PoolSignerCount, CheckerCount: int(chain.GetEpoch(receipt.Certificate.Header.Number).CheckerCount),
 		PoolQuorum: chain.GetEpoch(receipt.Certificate.Header.Number).PoolQuorum(), BucketCount: len(tally.Buckets), BackupCommittees: []CommitteeView{},
 	}
 	for bucket, counted := range tally.Buckets {
@@ -102,7 +103,7 @@ func (v *ReceiptView) WriteText(writer io.Writer) {
 	writeField(writer, "transfer", "%s", v.ID)
 	writeField(writer, "from", "%s", v.Sender)
 	writeField(writer, "to", "%s", v.Recipient)
-	writeField(writer, "amount", "%d (fee %d, nonce %d)", v.Amount, v.Fee, v.Nonce)
+	writeField(writer, "amount", "%s (fee %s, nonce %d)", v.Unit.FormatAmount(v.Amount), v.Unit.FormatAmount(v.Fee), v.Nonce)
 	if v.Memo != "" {
 		writeField(writer, "memo", "%q", v.Memo)
 	}

@@ -68,18 +68,19 @@ type BalanceView struct {
 	Number    uint64    `json:"number"`
 	BlockTime time.Time `json:"block_time"`
 	// IsStale is set if no endpoint proves a recent block.
-	IsStale bool `json:"stale"`
+	IsStale bool          `json:"stale"`
+	Unit    protocol.Unit `json:"unit,omitzero"`
 }
 
 // NewBalanceView returns the view of account.
-func NewBalanceView(account *client.Account, isStale bool) *BalanceView {
+func NewBalanceView(account *client.Account, unit protocol.Unit, isStale bool) *BalanceView {
 	header := &account.Certificate.Header
-	return &BalanceView{account.Address.String(), account.Exists, account.Balance, account.Nonce, header.Number, convertTimestamp(header.TimestampMS), isStale}
+	return &BalanceView{account.Address.String(), account.Exists, account.Balance, account.Nonce, header.Number, convertTimestamp(header.TimestampMS), isStale, unit}
 }
 
 // WriteText prints the balance for people.
 func (v *BalanceView) WriteText(writer io.Writer) {
-	fmt.Fprintf(writer, "Verified balance: %d\n", v.Balance)
+	fmt.Fprintf(writer, "Verified balance: %s\n", v.Unit.FormatAmount(v.Balance))
 	writeField(writer, "address", "%s", v.Address)
 	if v.Exists {
 		writeField(writer, "next nonce", "%d", v.Nonce)
@@ -102,13 +103,14 @@ type HistoryView struct {
 	// HasPredecessor is set on a successor chain.
 	HasPredecessor bool `json:"has_predecessor,omitempty"`
 	// IsStale is set if no endpoint has a recent block.
-	IsStale bool `json:"stale,omitempty"`
+	IsStale bool          `json:"stale,omitempty"`
+	Unit    protocol.Unit `json:"unit,omitzero"`
 }
 
 // NewHistoryView returns the view of page.
-func NewHistoryView(address protocol.Address, page *client.PaymentPage) *HistoryView {
+func NewHistoryView(address protocol.Address, unit protocol.Unit, page *client.PaymentPage) *HistoryView {
 	view := &HistoryView{Address: address.String(), FirstNumber: page.FirstNumber, IsTruncated: page.IsTruncated(), Transactions: []TransactionView{}, NextCursor: page.NextCursor}
-	view.HasPredecessor, view.IsStale = page.HasPredecessor, page.IsStale
+	view.HasPredecessor, view.IsStale, view.Unit = page.HasPredecessor, page.IsStale, unit
 	for _, receipt := range page.Receipts {
 		view.Transactions = append(view.Transactions, NewTransactionView(receipt))
 	}
@@ -125,7 +127,7 @@ func (v *HistoryView) WriteText(writer io.Writer) {
 		} else if transaction.Recipient != v.Address {
 			direction = "sponsored for"
 		}
-		fmt.Fprintf(writer, "%s  block %-7d %-8s %12d %-4s %s", transaction.BlockTime.Format(time.RFC3339), transaction.Number, transaction.Result, transaction.Amount, direction, other)
+		fmt.Fprintf(writer, "%s  block %-7d %-8s %12s %-4s %s", transaction.BlockTime.Format(time.RFC3339), transaction.Number, transaction.Result, v.Unit.FormatAmount(transaction.Amount), direction, other)
 		if transaction.Memo != "" {
 			fmt.Fprintf(writer, "  %q", transaction.Memo)
 		}

@@ -1,0 +1,33 @@
+package client
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// estimateLatestNumber allows for the blocks since the sender last saw the chain. The caller holds the mutex.
+func (s *Sender) estimateLatestNumber() uint64 {
+	latest := s.client.getLatestNumber()
+	if age := time.Since(s.proofTime); age > 0 && age < maxProofAge+requestTimeout {
+		return max(latest, s.proofNumber+uint64(age/s.client.chain.GetLatestEpoch().BlockInterval()))
+	}
+	return latest
+}
+
+// computeExpiry returns the number that is blockCount blocks, or the default, after the latest. The caller holds the mutex.
+func (s *Sender) computeExpiry(blockCount uint64) uint64 {
+	latest := s.estimateLatestNumber()
+	blockCount = cmp.Or(blockCount, max(uint64(defaultExpiry/s.client.chain.GetLatestEpoch().BlockInterval()), minExpiryBlocks))
+	return latest + min(blockCount, math.MaxUint64-latest)
+}
+
+// computeLastNumber returns the last number that is due before deadline, and at least the latest verified one.
+func (s *Sender) computeLastNumber(deadline time.Time) uint64 {
+	if deadline.IsZero() {
+		return math.MaxUint64
+	}
+	header := &s.client.GetLatestCertificate().Header
+	remainingMS := max(deadline.UnixMilli()-1-int64(header.TimestampMS), 0)
+	return header.Number + uint64(remainingMS)/uint64(s.client.chain.GetLatestEpoch().BlockIntervalMS)
+}

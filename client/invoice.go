@@ -1,0 +1,122 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+const (
+	invoiceScheme     = "bucketchain:"
+	maxInvoiceURISize = 1024
+	// maxInvoiceExpiry is the end of the year 9999, in Unix seconds.
+	maxInvoiceExpiry = 253_402_300_799
+)
+
+// invoiceReferencePattern has no space, so the memo of a refund never names an invoice.
+var invoiceReferencePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:/#-]{0,63}$`)
+
+// ErrInvalidInvoice is wrapped by the error for a malformed invoice, or one of another chain.
+var ErrInvalidInvoice = errors.New("the payment request is not valid")
+
+// Invoice is a merchant's request for one payment. Its URI is public and unsigned.
+type Invoice struct {
+	ChainID   protocol.Hash
+	Recipient protocol.Address
+	Amount    uint64
+	// Reference becomes the payment's memo. A recipient uses it for one invoice only, even after that has expired.
+	// It has 1 to 64 ASCII letters and digits, and after the first also any of "._:/#-".
+	Reference string
+	// Expiry is the first whole second in which a payment is late.
+	Expiry time.Time
+}
+
+func (i *Invoice) validate() error {
+	switch {
+	case i.ChainID == protocol.Hash{}:
+		return fmt.Errorf("%w: the chain is zero", ErrInvalidInvoice)
+	case i.Amount == 0:
+		return fmt.Errorf("%w: the amount is 0, expected at least 1", ErrInvalidInvoice)
+	case !invoiceReferencePattern.MatchString(i.Reference):
+		return fmt.Errorf("%w: the reference is %.80q, expected 1 to 64 ASCII letters and digits, and after the first also any of ._:/#-", ErrInvalidInvoice, i.Reference)
+	case i.Expiry.Unix() < 1 || i.Expiry.Unix() > maxInvoiceExpiry:
+		return fmt.Errorf("%w: the expiry is %d, expected Unix seconds from 1 to %d", ErrInvalidInvoice, i.Expiry.Unix(), int64(maxInvoiceExpiry))
+	}
+	return nil
+}
+
+// EncodeURI returns the text for a link or a QR code. The chain is last and has a fixed length, so no truncated URI parses.
+func (i *Invoice) EncodeURI() (string, error) {
+	if err := i.validate(); err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%s%s?amount=%d&reference=%s&expires=%d&chain=%s", invoiceScheme, i.Recipient, i.Amount, url.QueryEscape(i.Reference), i.Expiry.Unix(), i.ChainID), nil
+}
+
+// ParseInvoice is the inverse of EncodeURI. It ignores unknown parameters, and white space, quotes and angle brackets around the URI.
+func ParseInvoice(text string) (*Invoice, error) {
+	if len(text) > maxInvoiceURISize {
+		return nil, fmt.Errorf("%w: it has %d bytes, the maximum is %d", ErrInvalidInvoice, len(text), maxInvoiceURISize)
+	}
+	invoice, err := parseInvoiceFields(strings.ReplaceAll(strings.Trim(text, " \t\r\n\u00a0\u200b\ufeff<>\"'"), "&amp;", "&"))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidInvoice, err)
+	}
+	if err := invoice.validate(); err != nil {
+		return nil, err
+	}
+	return invoice, nil
+}
+
+func parseInvoiceFields(uri string) (_ *Invoice, err error) {
+	if !strings.EqualFold(uri[:min(len(uri), len(invoiceScheme))], invoiceScheme) {
+		return nil, fmt.Errorf("it does not start with %q", invoiceScheme)
+	}
+	address, query, _ := strings.Cut(strings.TrimPrefix(uri[len(invoiceScheme):], "//"), "?")
+	var invoice Invoice
+	if invoice.Recipient, err = protocol.ParseChecksummedAddress(strings.TrimSuffix(address, "/")); err != nil {
+		return nil, fmt.Errorf("the recipient: %w", err)
+	}
+	values, err := url.ParseQuery(query)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range []string{"amount", "reference", "expires", "chain"} {
+		if len(values[name]) != 1 {
+			return nil, fmt.Errorf("it has the parameter %s %d times, expected once", name, len(values[name]))
+		}
+	}
+	if invoice.Amount, err = strconv.ParseUint(values.Get("amount"), 10, 64); err != nil {
+		return nil, fmt.Errorf("the amount is %q, expected a count of the smallest unit in decimal digits", values.Get("amount"))
+	}
+	seconds, err := strconv.ParseUint(values.Get("expires"), 10, 63)
+	if err != nil {
+		return nil, fmt.Errorf("the expiry is %q, expected Unix seconds", values.Get("expires"))
+	}
+	if invoice.ChainID, err = protocol.ParseHash(values.Get("chain")); err != nil {
+		return nil, fmt.Errorf("the chain: %w", err)
+	}
+	invoice.Reference, invoice.Expiry = values.Get("reference"), time.Unix(int64(seconds), 0).UTC()
+	return &invoice, nil
+}
+
+// BuildInvoiceRequest returns the request that pays invoice. Its idempotency key derives from the recipient and the
+// reference, so an account pays an invoice once, on any device.
+func (c *Client) BuildInvoiceRequest(invoice *Invoice) (PaymentRequest, error) {
+	if err := invoice.validate(); err != nil {
+		return PaymentRequest{}, err
+	}
+	if invoice.ChainID != c.chain.ID {
+		return PaymentRequest{}, fmt.Errorf("%w: it is for chain %s, and this wallet is on %s", ErrInvalidInvoice, invoice.ChainID, c.chain.ID)
+	}
+	return PaymentRequest{
+		IdempotencyKey: fmt.Sprintf("bucketchain-request/%s/%s", invoice.Recipient, invoice.Reference),
+		Recipient:      invoice.Recipient, Amount: invoice.Amount, Memo: invoice.Reference, Deadline: invoice.Expiry.Truncate(time.Second),
+	}, nil
+}

@@ -1,0 +1,95 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
+
+// InvoiceOutcome is what one transfer with an invoice's reference did for that invoice.
+type InvoiceOutcome string
+
+// Only the first outcome pays the invoice. The money of the others has arrived too, and is due back.
+const (
+	// OutcomePaid is that of the first transfer with the invoice's amount in a block before its expiry.
+	OutcomePaid        InvoiceOutcome = "paid"
+	OutcomeDuplicate   InvoiceOutcome = "duplicate"
+	OutcomeWrongAmount InvoiceOutcome = "wrong_amount"
+	OutcomeLate        InvoiceOutcome = "late"
+)
+
+// InvoicePayment is an executed transfer from another account to an invoice's recipient, with its reference as the memo.
+type InvoicePayment struct {
+	Receipt *Receipt
+	Outcome InvoiceOutcome
+	// Refund is the executed transfer of BuildRefundRequest, if the receipts include it.
+	Refund *Receipt
+}
+
+// MatchPayments returns the invoice's payments among receipts, oldest first. It ignores other receipts and repeats.
+// With every receipt of the recipient since the invoice was made, as in a statement, the outcomes are final.
+// With fewer, a duplicate can appear as OutcomePaid, but the transfer that paid never appears as anything else.
+func (i *Invoice) MatchPayments(receipts []*Receipt) (payments []InvoicePayment) {
+	var recipientKey protocol.PublicKey
+	outgoing := map[protocol.Reference]*Receipt{}
+	for _, receipt := range receipts {
+		transfer := &receipt.Proof.Transfer
+		switch _, reference := protocol.SplitMemo(transfer.Memo); {
+		case receipt.Proof.Result != protocol.ResultExecuted:
+		case transfer.Sender.Address() == i.Recipient:
+			if reference != nil {
+				recipientKey, outgoing[*reference] = transfer.Sender, receipt
+			}
+		case transfer.Recipient == i.Recipient && getMemoText(transfer) == i.Reference:
+			payments = append(payments, InvoicePayment{Receipt: receipt})
+		}
+	}
+	// A successor chain starts its numbers again, but its timestamps follow its predecessor's.
+	slices.SortFunc(payments, func(first, second InvoicePayment) int {
+		a, b := first.Receipt, second.Receipt
+		return cmp.Or(cmp.Compare(a.Certificate.Header.TimestampMS, b.Certificate.Header.TimestampMS), cmp.Compare(a.Certificate.Header.Number, b.Certificate.Header.Number),
+			cmp.Compare(a.Proof.Bucket, b.Proof.Bucket), cmp.Compare(a.Proof.Index, b.Proof.Index))
+	})
+	payments = slices.CompactFunc(payments, func(a, b InvoicePayment) bool { return a.Receipt.ID == b.Receipt.ID })
+	next := OutcomePaid
+	for index := range payments {
+		switch payment := &payments[index]; {
+		case payment.Receipt.Proof.Transfer.Amount != i.Amount:
+			payment.Outcome = OutcomeWrongAmount
+		case payment.Receipt.Certificate.Header.TimestampMS/1000 >= uint64(i.Expiry.Unix()):
+			payment.Outcome = OutcomeLate
+		default:
+			payment.Outcome, next = next, OutcomeDuplicate
+		}
+		payments[index].Refund = outgoing[protocol.DeriveReference(recipientKey, formatRefundKey(payments[index].Receipt.ID))]
+	}
+	return payments
+}
+
+// BuildRefundRequest returns the request with which the recipient of an executed transfer pays its amount back to its
+// sender. Its idempotency key derives from the transfer's ID, so a transfer is refunded once, on any device.
+func BuildRefundRequest(payment *Receipt) (PaymentRequest, error) {
+	if payment.Proof.Result != protocol.ResultExecuted {
+		return PaymentRequest{}, fmt.Errorf("transfer %s is %s, so it moved no money to refund", payment.ID, payment.Proof.Result)
+	}
+	transfer := &payment.Proof.Transfer
+	return PaymentRequest{IdempotencyKey: formatRefundKey(payment.ID), Recipient: transfer.Sender.Address(), Amount: transfer.Amount, Memo: "refund of " + payment.ID.String()}, nil
+}
+
+func formatRefundKey(id protocol.Hash) string { return "refund/" + id.String() }
+
+// CheckReceipt returns nil if receipt proves a payment with the invoice's terms before its expiry.
+// One receipt cannot show that another payer was first.
+func (i *Invoice) CheckReceipt(receipt *Receipt) error {
+	if err := (&Expectation{Recipient: i.Recipient, Amount: i.Amount, Memo: &i.Reference}).Check(receipt); err != nil {
+		return err
+	}
+	if payments := i.MatchPayments([]*Receipt{receipt}); len(payments) == 0 {
+		return fmt.Errorf("%w: its sender is the recipient", ErrUnexpectedPayment)
+	} else if payments[0].Outcome != OutcomePaid {
+		return fmt.Errorf("%w: it is %s", ErrUnexpectedPayment, payments[0].Outcome)
+	}
+	return nil
+}

@@ -1,0 +1,157 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/tools/wallet"
+)
+
+// invoiceSearch finds a payment request's transfers in its recipient's statement.
+type invoiceSearch struct {
+	network  *walletNetworkFlags
+	from     boundFlag
+	invoice  *client.Invoice
+	terms    *wallet.InvoiceView
+	receipts []*client.Receipt
+	end      client.Checkpoint
+}
+
+func addInvoiceSearchFlags(command *cobra.Command, network *walletNetworkFlags) *invoiceSearch {
+	search := &invoiceSearch{network: network}
+	command.Flags().Var(&search.from, "from", "a block number, date or time before the request was made (default: the account's creation)")
+	return search
+}
+
+// readStatement fails unless proofs show that no transfer from --from to a recent block is missing.
+func (s *invoiceSearch) readStatement(ctx context.Context, lightClient *client.Client) (err error) {
+	if _, err := lightClient.BuildInvoiceRequest(s.invoice); err != nil {
+		return err
+	}
+	options := client.StatementOptions{FromTime: s.from.startTime, FromNumber: s.from.number}
+	if options.Start, err = readGenesisCheckpoint(lightClient.Chain(), s.network.locateGenesis(), s.invoice.Recipient); err != nil {
+		return err
+	}
+	statement, err := lightClient.GetStatement(ctx, s.invoice.Recipient, options)
+	if err != nil {
+		return addFlagHint(err)
+	} else if !statement.IsComplete {
+		return errUnprovedStatement
+	}
+	for _, entry := range statement.Entries {
+		s.receipts = append(s.receipts, entry.Receipt)
+	}
+	s.end = statement.End
+	s.terms, err = wallet.NewInvoiceView(s.invoice, lightClient.Chain().GetUnit())
+	return err
+}
+
+func (s *invoiceSearch) buildView() *wallet.InvoiceStatusView {
+	return wallet.NewInvoiceStatusView(s.terms, s.invoice.MatchPayments(s.receipts), s.end)
+}
+
+func newWalletRequestStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "request-status URI",
+		Short: "Show a payment request and every transfer that names it",
+		Long: "Show a payment request and every transfer that names it, also a second, late or short one. The exit status is zero\n" +
+			"only if a transfer has paid it and is not refunded. A merchant passes its own copy of the URI, never a customer's.",
+		Example: "  bucketchain wallet request-status \"$uri\" --dir devnet",
+		Args:    cobra.ExactArgs(1),
+	}
+	output, search := NewOutput(command), addInvoiceSearchFlags(command, addWalletNetworkFlags(command))
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if search.invoice, err = client.ParseInvoice(arguments[0]); err != nil {
+			return err
+		}
+		lightClient, err := search.network.openClient(command.Context(), false)
+		if err != nil {
+			return err
+		}
+		if err := search.readStatement(command.Context(), lightClient); err != nil {
+			return err
+		}
+		view := search.buildView()
+		if view.State != "paid" {
+			err = fmt.Errorf("request %s is %s", view.Reference, view.State)
+		}
+		return errors.Join(output.PrintResult(view, view.WriteText), err)
+	}
+	return command
+}
+
+func newWalletRefundCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "refund URI",
+		Short: "Pay back the second, late and short payments of a request",
+		Long: "Pay back each transfer that names a payment request and did not pay it. A transfer is refunded once, however often\n" +
+			"the command runs. Pass your own copy of the URI: under a customer's altered one, the true payment would look wrong.",
+		Example: "  bucketchain wallet refund \"$uri\" --dir devnet --test-account 1",
+		Args:    cobra.ExactArgs(1),
+	}
+	output, flags := NewOutput(command), addPayerFlags(command)
+	search := addInvoiceSearchFlags(command, flags.network)
+	includesPaid := command.Flags().Bool("all", false, "also refund the transfer that paid the request")
+	timeout := command.Flags().Duration("timeout", defaultSendTimeout, "longest wait for the receipts")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if search.invoice, err = client.ParseInvoice(arguments[0]); err != nil {
+			return err
+		}
+		if flags.request.IsNewKey {
+			return errors.New("--new-id does not apply to a refund, whose ID every wallet derives")
+		}
+		merchant, err := flags.openPayer(command, *timeout, false)
+		if err != nil {
+			return err
+		}
+		if address := merchant.key.PublicKey().Address(); address != search.invoice.Recipient {
+			return fmt.Errorf("the key is that of %s, expected the request's recipient %s", address, search.invoice.Recipient)
+		}
+		if err := search.readStatement(command.Context(), merchant.client); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		err = search.refundPayments(ctx, merchant, flags.buildRequest(), *includesPaid)
+		view := search.buildView()
+		return errors.Join(output.PrintResult(view, view.WriteText), err)
+	}
+	return command
+}
+
+// refundPayments adds the receipts of its refunds to the search. options has the fields that the flags set.
+func (s *invoiceSearch) refundPayments(ctx context.Context, merchant payer, options client.PaymentRequest, includesPaid bool) error {
+	var requests []client.PaymentRequest
+	for _, payment := range s.invoice.MatchPayments(s.receipts) {
+		if payment.Refund != nil || payment.Outcome == client.OutcomePaid && !includesPaid {
+			continue
+		}
+		refund, err := client.BuildRefundRequest(payment.Receipt)
+		if err != nil {
+			return err
+		}
+		requests = append(requests, replaceTerms(options, refund))
+	}
+	if len(requests) == 0 {
+		return nil
+	}
+	sender, err := merchant.client.OpenSender(ctx, merchant.key, client.SenderOptions{IsKeyUnused: merchant.isKeyUnused})
+	if err != nil {
+		return err
+	}
+	defer sender.Close()
+	refunds, err := sender.SendBatch(ctx, requests, nil)
+	for _, refund := range refunds {
+		if refund.State == client.StateFinal {
+			s.receipts, s.end.Number = append(s.receipts, refund.Receipt), max(s.end.Number, refund.Receipt.Certificate.Header.Number)
+		}
+	}
+	if errors.Is(err, client.ErrNotExecuted) {
+		return fmt.Errorf("%w; repeat the command with --allow-retry", err)
+	}
+	return addFlagHint(err)
+}
