@@ -73,12 +73,16 @@ func newWalletRequestCommand() *cobra.Command {
 }
 
 // invoiceFlag is a payment request's URI. Its invoice is nil unless the flag was given.
-type invoiceFlag struct{ invoice *client.Invoice }
+type invoiceFlag struct {
+	text    string
+	invoice *client.Invoice
+}
 
-func (f *invoiceFlag) String() string { return "" }
+func (f *invoiceFlag) String() string { return f.text }
 func (f *invoiceFlag) Type() string   { return "URI" }
 
 func (f *invoiceFlag) Set(text string) (err error) {
+	f.text = text
 	f.invoice, err = client.ParseInvoice(text)
 	return err
 }
