@@ -269,7 +269,7 @@ func (h *Host) HandleMessage(sender wire.Peer, message wire.Message) {
 func (h *Host) routeMessage(sender wire.Peer, message wire.Message) {
 	if h.fatalErr != nil || h.attachment.HandleMessage(sender, message) || h.relay.HandleMessage(sender, message) ||
 		h.gossip.HandleMessage(sender, message) || h.lists.HandleMessage(sender, message) ||
-		h.surveyor.HandleMessage(sender, message) || h.epochs.HandleMessage(sender, message) {
+		h.environment.HandleSumMessage(sender, message) || h.surveyor.HandleMessage(sender, message) || h.epochs.HandleMessage(sender, message) {
 		return
 	}
 	switch message := message.(type) {
@@ -304,7 +304,7 @@ func (h *Host) handleRequest(sender wire.Peer, message wire.Message) {
 	case *wire.SealQuery:
 		h.blocks.HandleSealQuery(sender, message)
 	case *wire.UpdateProposal:
-		h.approver.HandleProposal(sender, &message.Update)
+		h.approver.HandleProposal(sender, &message.Update, message.Route)
 	case *wire.ClockQuery:
 		h.environment.SendAnswer(&wire.ClockAnswer{UnixMS: h.environment.Loop.Now().UnixMilli()}, sender)
 	case *wire.ReceiptQuery:

@@ -2,6 +2,7 @@
 package approval
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
+	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -30,14 +32,14 @@ type Approver struct {
 	// isolatedTime is the last value of Loop.Elapsed at which the host had no connection to another host, or started.
 	isolatedTime time.Duration
 	// answers holds the signature of each producer's latest approved update.
-	answers       map[wire.Peer]*wire.UpdateSignature
+	answers       map[wire.Peer]*pool.SignedAnswer
 	approvalCount prometheus.Counter
 }
 
 // New returns the approver of a host that has just started.
 func New(options Options) *Approver {
 	return &Approver{
-		Options: options, isolatedTime: options.Loop.Elapsed(), answers: map[wire.Peer]*wire.UpdateSignature{},
+		Options: options, isolatedTime: options.Loop.Elapsed(), answers: map[wire.Peer]*pool.SignedAnswer{},
 		approvalCount: options.NewCounter("approved_updates", "Updates of the bond table that this host has signed."),
 	}
 }
@@ -52,7 +54,7 @@ func (a *Approver) Tick() {
 
 // HandleProposal checks the update of sender, and approves it if every condition holds. Approvals never conflict, so a
 // recovering host signs too. A valid update that it does not approve still spares it a download of the bond table.
-func (a *Approver) HandleProposal(sender wire.Peer, update *protocol.Update) {
+func (a *Approver) HandleProposal(sender wire.Peer, update *protocol.Update, route wire.SumRoute) {
 	configuration := a.Chain.GetLatestEpoch().Configuration
 	if configuration == nil {
 		return
@@ -62,12 +64,13 @@ func (a *Approver) HandleProposal(sender wire.Peer, update *protocol.Update) {
 	isTimely := a.Loop.Now().Sub(time.UnixMilli(int64(update.TimestampMS))).Abs() <= gracePeriod
 	isInformed := a.Loop.Elapsed() >= a.isolatedTime+connectedPeriodCount*gracePeriod
 	a.Epochs.CheckUpdate(sender, update, func(hash protocol.Hash) {
-		if answer := a.answers[sender]; answer != nil && answer.EpochHash == hash {
-			a.SendAnswer(answer, sender)
+		message := protocol.BuildApprovalMessage(a.Chain.ID, hash)
+		if answer := a.answers[sender]; answer != nil && bytes.Equal(answer.Message, message) {
+			a.SendSignature(answer, sender, route)
 		} else if isTimely && isInformed && !changesMembers(update) {
 			a.SignApproval(hash, func(signature protocol.Signature) {
-				a.answers[sender] = &wire.UpdateSignature{EpochHash: hash, Signature: signature}
-				a.SendAnswer(a.answers[sender], sender)
+				a.answers[sender] = pool.NewSignedAnswer(a.Directory.GetLatestEpoch(), &wire.UpdateSignature{EpochHash: hash, Signature: signature}, message, signature)
+				a.SendSignature(a.answers[sender], sender, route)
 				a.approvalCount.Inc()
 			})
 		}

@@ -92,7 +92,7 @@ func TestHostApprovesOnlyATimelyUpdateThatNeedsNoNotice(t *testing.T) {
 			if test.edit != nil {
 				test.edit(update)
 			}
-			approver.HandleProposal(0, update)
+			approver.HandleProposal(0, update, wire.DirectRoute)
 			if scheduler.RunFor(time.Minute); !test.isApproved {
 				if signatureCount+links.answerCount > 0 {
 					t.Fatal("the host approves the update")
@@ -100,7 +100,7 @@ func TestHostApprovesOnlyATimelyUpdateThatNeedsNoNotice(t *testing.T) {
 				return
 			}
 			// A repeated request gets the same signature, however late it is.
-			if approver.HandleProposal(0, update); signatureCount != 1 || links.answerCount != 2 {
+			if approver.HandleProposal(0, update, wire.DirectRoute); signatureCount != 1 || links.answerCount != 2 {
 				t.Fatalf("the host made %d signatures and %d answers, expected 1 and 2", signatureCount, links.answerCount)
 			}
 		})

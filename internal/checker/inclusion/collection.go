@@ -11,7 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// requestBackoff adds the time of a request and an answer for each host.
+// requestBackoff adds the time of a request and an answer for each mesh host.
 var requestBackoff = pool.Backoff{Initial: 250 * time.Millisecond, Max: time.Second, PerHost: 400 * time.Microsecond}
 
 const (
@@ -49,9 +49,9 @@ func startCollection(s *shared, verifier *aggregator.Verifier, proposal protocol
 	c.acknowledgements = pool.NewSignatures(c.epoch, verifier, s.Chain.BuildAcknowledgementMessage(c.hash), func(quorum protocol.QuorumSignature) {
 		c.announceCertified(quorum, s.Loop.Elapsed()-startTime)
 	})
-	c.requests = s.CollectQuorum(pool.Query{
-		Epoch: c.epoch, BuildRequest: func() wire.Message { return &wire.ListProposal{Proposal: c.proposal} },
-		IsMissing: c.acknowledgements.IsMissing, Backoff: requestBackoff,
+	c.requests = s.CollectSignatures(pool.SignatureQuery{
+		Epoch: c.epoch, GetTally: func() *pool.Signatures { return c.acknowledgements }, Backoff: requestBackoff,
+		BuildRequest: func(route wire.SumRoute) wire.Message { return &wire.ListProposal{Proposal: c.proposal, Route: route} },
 	})
 	c.advance()
 	return c
@@ -79,15 +79,17 @@ func (c *collection) announceCertified(quorum protocol.QuorumSignature, acknowle
 	if delay > 0 {
 		delay += min(max(acknowledgementDuration/2, minSpreadDelay), maxSpreadDelay)
 	}
-	c.acknowledgements, c.requests = nil, c.CollectQuorum(pool.Query{
-		Epoch: c.epoch, BuildRequest: c.buildConfirmationRequest, IsMissing: func(host int) bool { return c.confirmations[c.anchor].IsMissing(host) },
-		StartTime: c.Loop.Elapsed() + delay, Backoff: requestBackoff,
+	c.acknowledgements, c.requests = nil, c.CollectSignatures(pool.SignatureQuery{
+		Epoch: c.epoch, GetTally: c.openConfirmations, StartTime: c.Loop.Elapsed() + delay, Backoff: requestBackoff,
+		BuildRequest: func(route wire.SumRoute) wire.Message {
+			return &wire.ConfirmationRequest{ProposalHash: c.hash, Anchor: c.anchor, Route: route}
+		},
 	})
 	c.Loop.After(delay, c.advance)
 }
 
-// buildConfirmationRequest also opens the tally of the request's anchor.
-func (c *collection) buildConfirmationRequest() wire.Message {
+// openConfirmations sets the anchor of the next request, and returns its tally.
+func (c *collection) openConfirmations() *pool.Signatures {
 	anchor := c.finalNumber
 	if c.Chain.CheckAnchor(c.proposal.Slot, anchor) != nil {
 		anchor = c.proposal.Slot
@@ -100,7 +102,7 @@ func (c *collection) buildConfirmationRequest() wire.Message {
 			c.announceConfirmed(&protocol.InclusionList{Proposal: c.proposal, Quorum: quorum, Anchor: anchor})
 		})
 	}
-	return &wire.ConfirmationRequest{ProposalHash: c.hash, Anchor: anchor}
+	return c.confirmations[anchor]
 }
 
 func (c *collection) announceConfirmed(list *protocol.InclusionList) {

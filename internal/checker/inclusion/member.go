@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/liststore"
+	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -45,7 +46,9 @@ type listState struct {
 // signatureState is this host's signature for an author.
 type signatureState struct {
 	isStarted bool
-	message   *wire.ListSignature
+	answer    *pool.SignedAnswer
+	// route is that of the latest request.
+	route wire.SumRoute
 }
 
 func newMember(s *shared, onOpenProposal func(*protocol.ListProposal, bool)) *member {
@@ -85,7 +88,7 @@ func (m *member) verifyProposal(sender wire.Peer, message *wire.ListProposal) {
 	switch state := m.proposals[proposalKey{proposal.Slot, proposal.Author}]; {
 	case state != nil && state.hashes[0] == hash:
 		if sender == m.getAuthorPeer(proposal.Slot, proposal.Author) {
-			m.acknowledgeProposal(proposal, state)
+			m.acknowledgeProposal(message, state)
 		}
 	case state == nil || len(state.hashes) == 1:
 		m.Verify(sender, verification.ComputeKey(proposal), func() error { return m.Chain.VerifyListProposal(proposal) }, func() {
@@ -94,7 +97,7 @@ func (m *member) verifyProposal(sender wire.Peer, message *wire.ListProposal) {
 				// One more copy lets honest hosts discover an author that sends them different proposals.
 				m.Network.Send(message, m.NeighborHosts[m.Random.IntN(len(m.NeighborHosts))])
 				if state.hashes[0] == hash {
-					m.acknowledgeProposal(proposal, state)
+					m.acknowledgeProposal(message, state)
 				}
 			}
 		})
@@ -120,7 +123,9 @@ func (m *member) addProposal(proposal *protocol.ListProposal, hash protocol.Hash
 	return state
 }
 
-func (m *member) acknowledgeProposal(proposal *protocol.ListProposal, state *proposalState) {
+func (m *member) acknowledgeProposal(request *wire.ListProposal, state *proposalState) {
+	proposal := &request.Proposal
+	state.acknowledgement.route = request.Route
 	m.sendSignature(&state.acknowledgement, proposal, &wire.ListSignature{ProposalHash: state.hashes[0]}, func(done func(protocol.Signature)) error {
 		return m.Signer.SignAcknowledgement(proposal, done)
 	})
@@ -130,14 +135,18 @@ func (m *member) acknowledgeProposal(proposal *protocol.ListProposal, state *pro
 func (m *member) sendSignature(state *signatureState, proposal *protocol.ListProposal, message *wire.ListSignature, sign func(done func(protocol.Signature)) error) {
 	author := m.getAuthorPeer(proposal.Slot, proposal.Author)
 	if state.isStarted {
-		if state.message != nil && m.Replies.Allow(author) {
-			m.SendAnswer(state.message, author)
+		if state.answer != nil && m.Replies.Allow(author) {
+			m.SendSignature(state.answer, author, state.route)
 		}
 		return
 	}
 	err := sign(func(signature protocol.Signature) {
-		message.Signature, state.message = signature, message
-		m.SendAnswer(message, author)
+		signed := m.Chain.BuildAcknowledgementMessage(message.ProposalHash)
+		if message.IsConfirmation {
+			signed = m.Chain.BuildConfirmationMessage(message.ProposalHash, message.Anchor)
+		}
+		message.Signature, state.answer = signature, pool.NewSignedAnswer(m.Directory.GetListEpoch(proposal.Slot), message, signed, signature)
+		m.SendSignature(state.answer, author, state.route)
 	})
 	if state.isStarted = err == nil; err != nil {
 		m.Logger.Debug("not signing a list", "slot", proposal.Slot, "author", proposal.Author, "reason", err)
@@ -177,11 +186,12 @@ func (m *member) handleConfirmationRequest(sender wire.Peer, request *wire.Confi
 			m.fetchList(sender, hash)
 			m.fetchCertificate(sender, anchor)
 		},
-		handle: func() { m.confirmList(sender, hash, anchor) },
+		handle: func() { m.confirmList(sender, request) },
 	})
 }
 
-func (m *member) confirmList(sender wire.Peer, hash protocol.Hash, anchor uint64) {
+func (m *member) confirmList(sender wire.Peer, request *wire.ConfirmationRequest) {
+	hash, anchor := request.ProposalHash, request.Anchor
 	list, confirmations := m.store.GetCertifiedList(hash), m.lists[hash].confirmations
 	if sender != m.getAuthorPeer(list.Proposal.Slot, list.Proposal.Author) || !m.isAnchorAllowed(list.Proposal.Slot, anchor) {
 		return
@@ -192,6 +202,7 @@ func (m *member) confirmList(sender wire.Peer, hash protocol.Hash, anchor uint64
 		}
 		confirmations[anchor] = &signatureState{}
 	}
+	confirmations[anchor].route = request.Route
 	message := &wire.ListSignature{ProposalHash: hash, IsConfirmation: true, Anchor: anchor}
 	m.sendSignature(confirmations[anchor], &list.Proposal, message, func(done func(protocol.Signature)) error {
 		if number := m.store.GetResolvedNumber(hash); number != 0 {

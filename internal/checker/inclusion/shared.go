@@ -17,6 +17,8 @@ const (
 	// It doubles with each of its own up to maxDemandInterval, which is below holdLifetime, until a list is certified.
 	demandInterval    = 2 * time.Second
 	maxDemandInterval = 16 * time.Second
+	// maxFetchingLeafCount is the most leaves, in expectation, that ask one peer for what its broadcast has named.
+	maxFetchingLeafCount = 512
 	// cachedSlotCount exceeds the count of slots for which a host accepts forwards.
 	cachedSlotCount = 4 * protocol.MaxListAuthorCount
 )
@@ -99,14 +101,24 @@ func (s *shared) reply(message wire.Message, peer wire.Peer) {
 // fetchList asks peer for a certified list that it has named, unless the host has it.
 func (s *shared) fetchList(peer wire.Peer, hash protocol.Hash) {
 	if s.store.GetCertifiedList(hash) == nil {
-		s.reply(&wire.ListRequest{Hashes: protocol.ListSet{hash}}, peer)
+		s.fetchFrom(peer, &wire.ListRequest{Hashes: protocol.ListSet{hash}})
 	}
 }
 
 // fetchCertificate asks peer for its latest certificate, unless the host knows number to be final.
 func (s *shared) fetchCertificate(peer wire.Peer, number uint64) {
 	if number > s.finalNumber {
-		s.reply(&wire.FinalRequest{}, peer)
+		s.fetchFrom(peer, &wire.FinalRequest{})
+	}
+}
+
+// fetchFrom sends request to peer, which may have prompted the same one in every host. So in a large pool, a leaf
+// asks its uplinks, and only in some cases peer.
+func (s *shared) fetchFrom(peer wire.Peer, request wire.Message) {
+	if !s.Overlay.IsLeaf(s.Self) || s.Random.IntN(len(s.GetCurrentEpoch().Hosts)) < maxFetchingLeafCount {
+		s.reply(request, peer)
+	} else if s.Replies.Allow(peer) {
+		s.Network.Send(request, s.SampleHosts(polledHostCount)...)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/checker/budget"
+	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -109,9 +110,16 @@ func (s *Surveyor) answerQuery(coordinator wire.Peer, query *wire.SurveyQuery) {
 		signed.Answer.Final, signed.Answer.Void = survey.GetCertificatesAbove(g.Finality, query.DecidedHeight)
 	}
 	survey.NormalizeAnswer(&signed.Answer, query.SharedLists)
-	g.Signer.SignSurvey(query.Root, survey.HashClaims(&signed.Answer, query.SharedLists), func(signature protocol.Signature, hint []byte) {
+	claimsHash, route := survey.HashClaims(&signed.Answer, query.SharedLists), query.Route
+	if signed.Answer.Final != nil || signed.Answer.Void != nil { // Certificates are not signed, so a sum cannot carry them.
+		route = wire.DirectRoute
+	}
+	g.Signer.SignSurvey(query.Root, claimsHash, func(signature protocol.Signature, hint []byte) {
 		signed.Signature, signed.Hint = signature, hint
-		g.SendAnswer(signed, coordinator)
+		g.SendSignature(&pool.SignedAnswer{
+			Epoch: g.GetCurrentEpoch(), Direct: signed, Subject: query.Root, Message: g.Chain.BuildSurveyMessage(query.Root, claimsHash),
+			Details: wire.Encode(survey.ExtractClaims(&signed.Answer)), Signature: signature,
+		}, coordinator, route)
 	})
 }
 

@@ -25,14 +25,14 @@ func (g *group) addAggregate(activeHost int, checkers []uint32, signature protoc
 		return
 	}
 	g.setPending(slot, &hostVote{slot: slot, checkers: checkers, signature: signature, hint: hint})
-	g.forEachMember(activeHost, g.withholdIfCovered)
+	g.forEachMember(slot, g.withholdIfCovered)
 	g.batchIfComplete(slot, g.assignment.checkerCounts[activeHost])
 	g.verifier.dispatch()
 }
 
 func (s *hostSlot) listLatestCheckers() []uint32 {
 	switch {
-	case s == nil:
+	case s == nil, s.isReplaced:
 	case s.pending != nil:
 		return s.pending.checkers
 	case s.active != nil:
@@ -44,7 +44,7 @@ func (s *hostSlot) listLatestCheckers() []uint32 {
 // isCovered reports whether an aggregate that has not failed has a checker of host.
 func (g *group) isCovered(host int) bool {
 	if len(g.aggregates) == 0 {
-		return false
+		return g.partialSums[host].listLatestCheckers() != nil
 	}
 	checkers := g.aggregates[g.assignment.GetActiveHost(host)].listLatestCheckers()
 	first, end := g.verifier.epoch.CheckerRange(host)
@@ -55,21 +55,27 @@ func (g *group) isCovered(host int) bool {
 // hasVote reports whether host has sent a vote, or an aggregate covers it.
 func (g *group) hasVote(host int) bool { return g.slots[host] != nil || g.isCovered(host) }
 
-// forEachMember visits the slots of the own votes of activeHost and its leaves.
-func (g *group) forEachMember(activeHost int, visit func(*hostSlot)) {
-	if slot := g.slots[activeHost]; slot != nil {
-		visit(slot)
-	}
-	for _, leaf := range g.assignment.ListLeaves(activeHost) {
-		if slot := g.slots[int(leaf)]; slot != nil {
+// forEachMember visits the slots of the own votes of the hosts that aggregate may cover.
+func (g *group) forEachMember(aggregate *hostSlot, visit func(*hostSlot)) {
+	visitHost := func(host int) {
+		if slot := g.slots[host]; slot != nil {
 			visit(slot)
+		}
+	}
+	for _, host := range aggregate.members {
+		visitHost(host)
+	}
+	if aggregate.members == nil {
+		visitHost(aggregate.host)
+		for _, leaf := range g.assignment.ListLeaves(aggregate.host) {
+			visitHost(int(leaf))
 		}
 	}
 }
 
-// withholdIfCovered stops counting a host's own vote. finishJob calls it again for one that a job holds.
+// withholdIfCovered stops counting a host's own vote, or a replaced partial sum. finishJob calls it again for one that a job holds.
 func (g *group) withholdIfCovered(slot *hostSlot) {
-	if slot.isAggregate || !g.isCovered(slot.host) {
+	if !slot.isReplaced && (slot.isAggregate || !g.isCovered(slot.host)) {
 		return
 	}
 	if g.invalidateBatch(slot.batch); slot.pending != nil {
@@ -78,9 +84,9 @@ func (g *group) withholdIfCovered(slot *hostSlot) {
 	g.setClaimed(slot, nil)
 }
 
-// restoreMembers counts the withheld votes that the aggregate of activeHost no longer covers.
-func (g *group) restoreMembers(activeHost int) {
-	g.forEachMember(activeHost, func(slot *hostSlot) {
+// restoreMembers counts the withheld votes that aggregate no longer covers.
+func (g *group) restoreMembers(aggregate *hostSlot) {
+	g.forEachMember(aggregate, func(slot *hostSlot) {
 		if vote := slot.withheld; vote != nil && !slot.isRejected && !g.isCovered(slot.host) {
 			slot.withheld = nil
 			g.setPending(slot, vote)

@@ -33,6 +33,10 @@ type hostSlot struct {
 	// isAggregate marks the slot of an active host's aggregates. withheld is an own vote that an aggregate covers.
 	isAggregate bool
 	withheld    *hostVote
+	// members, round and isReplaced belong to a partial sum (partial_sums.go).
+	members    []int
+	round      int
+	isReplaced bool
 }
 
 // group collects the signatures of one message: the first draw, one backup committee, or a Collector.
@@ -47,6 +51,8 @@ type group struct {
 	// assignment may be nil. aggregates is keyed by active host (aggregates.go).
 	assignment *Assignment
 	aggregates map[int]*hostSlot
+	// partialSums is keyed by signer. A group has those or aggregates, never both.
+	partialSums map[int]*hostSlot
 
 	slots        map[int]*hostSlot
 	pendingSlots []*hostSlot
@@ -136,7 +142,7 @@ func (g *group) queueSuspect(slot *hostSlot) {
 	g.setClaimed(slot, slot.active)
 	if slot.isAggregate {
 		slot.pending = nil
-		g.restoreMembers(slot.host)
+		g.restoreMembers(slot)
 	} else if !slot.isSuspectQueued {
 		slot.isSuspectQueued, g.verifier.suspectQueue = true, append(g.verifier.suspectQueue, slot)
 	}
@@ -232,7 +238,7 @@ func (g *group) finishJob(job *batchJob, result *batchResult) {
 		slot := vote.slot
 		slot.active, slot.pending, slot.isRejected = nil, nil, true
 		if g.setClaimed(slot, nil); slot.isAggregate {
-			g.restoreMembers(slot.host)
+			g.restoreMembers(slot)
 		}
 	}
 	g.batches = append(g.batches, result.batches...)

@@ -8,6 +8,9 @@ type HostSignature struct {
 	Signature protocol.Signature
 	// Hint is the sender's untrusted protocol.Scheme.ComputeHint, or nil.
 	Hint []byte
+	// Signers, if not nil, makes it a partial sum of those hosts, which are ascending, in the round with index Round.
+	Signers []int
+	Round   int
 }
 
 // SumSignatures aggregates the valid ones of distinct hosts' signatures of message, whatever their stake. It does not
@@ -25,7 +28,9 @@ func SumSignatures(verifier *Verifier, message []byte, signatures []HostSignatur
 		for _, batch := range g.batches {
 			points = append(points, batch.sum)
 			for _, vote := range batch.votes {
-				hosts = append(hosts, vote.slot.host)
+				if hosts = append(hosts, vote.slot.members...); !vote.slot.isAggregate {
+					hosts = append(hosts, vote.slot.host)
+				}
 			}
 		}
 		var sum protocol.Signature
@@ -35,7 +40,11 @@ func SumSignatures(verifier *Verifier, message []byte, signatures []HostSignatur
 		onSum(hosts, sum)
 	}
 	for _, signed := range signatures {
-		g.addVote(signed.Host, verifier.epoch.AppendCheckers(nil, signed.Host), signed.Signature, signed.Hint)
+		if signed.Signers != nil {
+			g.addPartialSum(signed)
+		} else {
+			g.addVote(signed.Host, verifier.epoch.AppendCheckers(nil, signed.Host), signed.Signature, signed.Hint)
+		}
 	}
 	g.onChange()
 }

@@ -76,6 +76,7 @@ func New(loop eventloop.Loop, options Options) *Environment {
 		}
 	}
 	e.Messenger = pool.NewMessenger(e.Self, e.Network, e.Loop)
+	e.SetTopology(pool.Topology{Directory: e.Directory, Overlay: e.Overlay, Random: e.Random})
 	e.Verifications, e.requests = verification.NewQueue(e.Directory, e.Loop, e.Logger), verification.NewQueue(e.Directory, e.Loop, e.Logger)
 	e.invalidMessages = e.NewCounter("invalid_messages", "Peer messages that failed verification.")
 	return e

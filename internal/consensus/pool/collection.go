@@ -7,7 +7,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
-// Backoff is the delay after each round of a request. It doubles from Initial to Max, and PerHost is added for each host of the epoch.
+// Backoff is the delay after each round of a request. It doubles from Initial to Max, and PerHost is added for each mesh host of the epoch.
 type Backoff struct{ Initial, Max, PerHost time.Duration }
 
 // Query is a request that a pool quorum must answer. Its answers go into a tally: Answers, Signatures or an aggregator of votes.
@@ -45,7 +45,12 @@ func (c *Collection) Poll(now time.Duration) {
 	}
 	backoff := c.query.Backoff
 	c.delay = min(max(2*c.delay, backoff.Initial), backoff.Max)
-	c.nextTime = now + c.delay + time.Duration(len(c.query.Epoch.Hosts))*backoff.PerHost
+	c.nextTime = now + c.delay
+	for _, peer := range c.query.Epoch.HostPeers {
+		if !c.messenger.topology.Overlay.IsLeaf(peer) {
+			c.nextTime += backoff.PerHost
+		}
+	}
 	c.roundCount++
 	c.messenger.Broadcast(c.query.Epoch, c.query.BuildRequest(), c.query.IsMissing)
 }

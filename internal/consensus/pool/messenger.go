@@ -1,8 +1,9 @@
 // Package pool carries the traffic between one node and the whole checker pool, in two operations: Broadcast sends a
 // message to an epoch's hosts, and CollectQuorum repeats a request until their answers reach a quorum of the stake.
 //
-// Callers name an epoch, host indexes and answers, and never a route. A request can be delegated to the leaves' active
-// hosts (attachment.go), which add up the answers (sum.go). Repetitions address each host and take its own answer.
+// Callers name an epoch, host indexes and answers, and never a path. Mesh hosts add up their leaves' signatures (sum.go).
+// For a block those are the active hosts, which also have its buckets (attachment.go). For any other request they are
+// the uplinks that the collector names in each round (partial_sums.go, summing_host.go).
 // Everything runs on the loop.
 package pool
 
@@ -21,6 +22,11 @@ type Messenger struct {
 	loop     eventloop.Loop
 	handlers []func(wire.Peer, wire.Message) bool
 	route    AnswerRoute
+
+	topology Topology
+	// rounds holds this node's own rounds of sums, by ID.
+	rounds      map[uint64]*sumRound
+	summingHost *summingHost
 }
 
 // NewMessenger returns the messenger of self.

@@ -12,11 +12,14 @@ import (
 type Signatures struct {
 	epoch     *membership.Epoch
 	collector *aggregator.Collector
+	message   []byte
+	// hasPartialSums is set by the first one.
+	hasPartialSums bool
 }
 
 // NewSignatures returns a tally that calls onQuorum once, with a valid signature, and never from within AddSignature.
 func NewSignatures(epoch *membership.Epoch, verifier *aggregator.Verifier, message []byte, onQuorum func(protocol.QuorumSignature)) *Signatures {
-	return &Signatures{epoch: epoch, collector: aggregator.NewCollector(verifier.ForEpoch(epoch.Epoch), message, onQuorum)}
+	return &Signatures{epoch: epoch, message: message, collector: aggregator.NewCollector(verifier.ForEpoch(epoch.Epoch), message, onQuorum)}
 }
 
 // NewMajoritySignatures is NewSignatures for an approval, which needs over half of the pool.

@@ -23,9 +23,11 @@ type SumOptions struct {
 	Loop    eventloop.Loop
 	Scheme  protocol.Scheme
 	Message []byte
+	// IsIncremental makes each sum omit the checkers that its collectors got before.
+	IsIncremental bool
 	// IsExpected reports whether the share of a host is worth waiting for.
 	IsExpected func(host int) bool
-	// OnSum receives the valid signature of Message by checkers, which include those that collectors got before.
+	// OnSum receives the valid signature of Message by checkers.
 	OnSum func(checkers []uint32, signature protocol.Signature, collectors []wire.Peer)
 	// OnInvalid receives a host whose share is invalid.
 	OnInvalid func(host int)
@@ -149,7 +151,7 @@ func (s *Sum) flushShares() {
 		if len(hosts) == 0 {
 			continue
 		}
-		target.remaining = slices.DeleteFunc(target.remaining, func(host int) bool { return slices.Contains(hosts, host) })
+		target.remaining = slices.DeleteFunc(target.remaining, func(host int) bool { _, exists := s.shares[host]; return exists })
 		index := slices.IndexFunc(increments, func(other *increment) bool {
 			return slices.Equal(other.hosts, hosts) && slices.Equal(other.targets[0].checkers, target.checkers)
 		})
@@ -194,7 +196,9 @@ func (s *Sum) applyIncrement(next *increment) {
 	slices.Sort(checkers)
 	var collectors []wire.Peer
 	for _, target := range next.targets {
-		target.checkers, target.point, collectors = checkers, point, append(collectors, target.collector)
+		if collectors = append(collectors, target.collector); !s.IsIncremental {
+			target.checkers, target.point = checkers, point
+		}
 	}
 	// Leaves with negated keys have valid shares whose sum is the point at infinity, the only one that equals its double.
 	// A collector would reject it and blame this host.

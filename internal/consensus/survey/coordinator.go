@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/monitoring/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
@@ -163,6 +165,11 @@ func (c *Coordinator) startRound(unixSecond uint64) {
 		})
 	}
 	c.startedRounds.Inc()
+	// The later tiers are requesters' later attempts.
+	r.query.Route = c.SelectRoute(epoch, slices.Index(c.schedule.ListCoordinators(unixSecond), c.Self), nil)
+	c.RequestSums(pool.SumQuery{Epoch: epoch, Subject: r.query.Root, Route: r.query.Route, OnSum: func(message, details []byte, sum aggregator.HostSignature) {
+		c.handleSum(r, message, details, sum)
+	}})
 	c.Broadcast(epoch, r.query, nil)
 }
 
@@ -190,6 +197,22 @@ func (c *Coordinator) handleAnswer(sender wire.Peer, signed *wire.SurveyAnswer) 
 	signature := aggregator.HostSignature{Host: host, Signature: signed.Signature, Hint: signed.Hint}
 	r.sample.addAnswer(HashClaims(answer, r.query.SharedLists), ExtractClaims(answer), signature, c.Random.ExpFloat64()/float64(r.epoch.Hosts[host].CheckerCount))
 	HandleCertificates(c.Finality, sender, answer.Final, answer.Void)
+}
+
+// handleSum ignores a sum whose message does not follow from its claims. An honest sender passes on any such share of a leaf.
+func (c *Coordinator) handleSum(r *round, message, details []byte, sum aggregator.HostSignature) {
+	decoded, _ := wire.Decode(details)
+	answer, isAnswer := decoded.(*wire.RecoveryAnswer)
+	if c.rounds[r.query.RoundID] == nil || !isAnswer || !IsWithinLimits(answer) || !bytes.Equal(details, wire.Encode(ExtractClaims(answer))) {
+		return
+	}
+	claimsHash, stake := HashClaims(answer, r.query.SharedLists), 0
+	for _, host := range sum.Signers {
+		stake += int(r.epoch.Hosts[host].CheckerCount)
+	}
+	if bytes.Equal(message, c.Chain.BuildSurveyMessage(r.query.Root, claimsHash)) {
+		r.sample.addAnswer(claimsHash, ExtractClaims(answer), sum, c.Random.ExpFloat64()/float64(stake))
+	}
 }
 
 // aggregateAnswers verifies the selected groups of the round's new answers, and then sends them to its requesters.

@@ -121,6 +121,7 @@ type ListCandidate struct {
 // ListProposal asks a host to acknowledge a proposal to its author's host. Any host may send it.
 type ListProposal struct {
 	Proposal protocol.ListProposal
+	Route    SumRoute
 }
 
 // ListSignature goes to an author's host. All of the sender's checkers sign it.
@@ -144,6 +145,7 @@ type ListConfirmed struct {
 type ConfirmationRequest struct {
 	ProposalHash protocol.Hash
 	Anchor       uint64
+	Route        SumRoute
 }
 
 // ListNotice tells a host that a producer has a certified list.

@@ -20,6 +20,7 @@ func init() {
 // UpdateProposal goes from a producer to the pool, which answers with UpdateSignature, and to the other producers.
 type UpdateProposal struct {
 	Update protocol.Update
+	Route  SumRoute
 }
 
 // UpdateSignature approves the epoch that an UpdateProposal results in. All of the host's checkers sign it.

@@ -28,6 +28,8 @@ type SurveyQuery struct {
 	DecidedHeight uint64
 	// SharedLists holds up to protocol.MaxListSetSize lists that count as confirmed in every answer of the round.
 	SharedLists []ListReference
+	// Route belongs to a round of sums whose subject is Root.
+	Route SumRoute
 }
 
 // SurveyAnswer answers a SurveyQuery. All of the sender's checkers sign it.

@@ -148,8 +148,9 @@ func (p *Proposer) startCollection(epoch *membership.Epoch, update *protocol.Upd
 		p.Epochs.HandleApprovedEpoch(p.Self, approved)
 	})
 	backoff := min(epoch.Configuration.GetGracePeriod()/backoffDivisor, maxBackoff)
-	c.requests = p.CollectQuorum(pool.Query{
-		Epoch: epoch, BuildRequest: func() wire.Message { return request }, IsMissing: c.signatures.IsMissing, Backoff: pool.Backoff{Initial: backoff, Max: backoffDivisor * backoff},
+	c.requests = p.CollectSignatures(pool.SignatureQuery{
+		Epoch: epoch, GetTally: func() *pool.Signatures { return c.signatures }, Backoff: pool.Backoff{Initial: backoff, Max: backoffDivisor * backoff},
+		BuildRequest: func(route wire.SumRoute) wire.Message { routed := *request; routed.Route = route; return &routed },
 	})
 	p.collection = c
 	p.proposalCount.Inc()

@@ -22,6 +22,10 @@ func CorruptMessage(message wire.Message, wrongSignature protocol.Signature, ran
 		return editCopy(original, func(vote *wire.AggregateVoidVote) { vote.Signature = wrongSignature })
 	case *wire.LeafBucket:
 		return editCopy(original, func(bucket *wire.LeafBucket) { bucket.Data.Payload = append(slices.Clone(bucket.Data.Payload), 0) })
+	case *wire.Share:
+		return editCopy(original, func(share *wire.Share) { share.Signature = wrongSignature })
+	case *wire.PartialSum:
+		return editCopy(original, func(sum *wire.PartialSum) { sum.Signature = wrongSignature })
 	case *wire.ListSignature:
 		return editCopy(original, func(answer *wire.ListSignature) { answer.Signature = wrongSignature })
 	case *wire.SealShare:

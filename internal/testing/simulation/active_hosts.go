@@ -23,6 +23,8 @@ func (s *simulation) mishandleForLeaves(message wire.Message) wire.Message {
 		s.countIf(m.Vote.Draw > 0, counterBackupAggregate)
 	case *wire.AggregateVoidVote:
 		s.count(counterVoidAggregate)
+	case *wire.PartialSum:
+		s.count(counterPartialSum)
 	case *wire.LeafBucket:
 	default:
 		return message

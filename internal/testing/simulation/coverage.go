@@ -88,6 +88,7 @@ var (
 	counterLeafToLeaf             = newLeafCounter("message_between_leaves")
 	counterAggregate              = newLeafCounter("aggregate_vote")
 	counterBackupAggregate        = newLeafCounter("aggregate_backup_vote")
+	counterPartialSum             = newLeafCounter("partial_sum")
 	counterVoidAggregate          = newLeafCounter("aggregate_void_vote")
 	counterFalseAggregate         = newLeafCounter("false_aggregate")
 	counterFalseLeafBucket        = newLeafCounter("false_leaf_bucket")

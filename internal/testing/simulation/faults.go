@@ -36,7 +36,7 @@ var lossTargets = []wire.Message{
 }
 
 // leafLossTargets are the further ones of a network with leaves.
-var leafLossTargets = []wire.Message{&wire.SurveyQuery{}, &wire.SurveyAnswer{}, &wire.SurveyResult{}}
+var leafLossTargets = []wire.Message{&wire.SurveyQuery{}, &wire.SurveyAnswer{}, &wire.SurveyResult{}, &wire.SumRequest{}, &wire.Share{}, &wire.PartialSum{}}
 
 func (s *simulation) scheduleFault() {
 	s.repeat(s.MeanFaultGap, func() {

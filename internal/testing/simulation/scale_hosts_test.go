@@ -16,7 +16,7 @@ import (
 )
 
 // scaleHost has the production router, relay and attachment. A delay stands in for verification and the signing
-// record, because 20,000 whole hosts do not fit one process. It implements wire.Handler and blocks.Worker.
+// record, so that 20,000 of them take little time. It implements wire.Handler and blocks.Worker.
 type scaleHost struct {
 	*environment.Environment
 	network  *scaleNetwork

@@ -25,20 +25,38 @@ import (
 
 const scaleProducerCount, scaleAccountCount, checkersPerMeshHost = 8, 1000, 20
 
-// scaleNetwork has production producers and scaleHosts. wiretest.Network would need memory for each pair of nodes.
+type scaleHostKind int
+
+// The first two kinds are scaleHosts. Whole hosts have one checker each.
+const (
+	hostsWithTwentyCheckers scaleHostKind = iota
+	hostsWithOneChecker
+	hostsWhole
+)
+
+// scaleNetwork has production producers, and hosts of one kind. wiretest.Network would need memory for each pair of nodes.
 type scaleNetwork struct {
-	scheduler  *looptest.Scheduler
-	chain      *protocol.Chain
-	scheme     *linearScheme
-	directory  *membership.Directory
-	overlay    *membership.Overlay
-	nodeKeys   []protocol.PrivateKey
-	handlers   []wire.Handler
-	loops      []eventloop.Loop
+	scheduler *looptest.Scheduler
+	chain     *protocol.Chain
+	scheme    *linearScheme
+	directory *membership.Directory
+	overlay   *membership.Overlay
+	nodeKeys  []protocol.PrivateKey
+	hostKind  scaleHostKind
+	accounts  testchain.Accounts
+	// processes is indexed by peer. The peers from meshSize on are leaves.
+	processes  []*scaleProcess
+	meshSize   wire.Peer
 	producers  []*producer.Producer
 	committees map[protocol.Hash]*protocol.Committees
 	// isFaulty is indexed by peer.
-	isFaulty []bool
+	isFaulty              []bool
+	areProducersCensoring bool
+	// The producers apply forgery to the next block with a transfer, whose height is forgedHeight.
+	forgery                               *byzantine.Forgery
+	forgedHeight, voidHeight, finalHeight uint64
+	// hostCost counts the operations of a whole host's current job.
+	hostCost producerCost
 	// cost holds the producers' totals, and finalityTimes the time from each header's timestamp to its first announced certificate.
 	cost          producerCost
 	finalityTimes []time.Duration
@@ -50,12 +68,12 @@ type producerCost struct {
 	cpuTime                                              time.Duration
 }
 
-// newScaleNetwork returns a started network with one mesh host for every checkersPerMeshHost checkers. With leaves, each host has one checker.
-func newScaleNetwork(checkerCount int, hasLeaves bool) *scaleNetwork {
-	n := &scaleNetwork{scheduler: looptest.NewScheduler(1), committees: map[protocol.Hash]*protocol.Committees{}}
+// newScaleNetwork returns a started network with one mesh host for every checkersPerMeshHost checkers.
+func newScaleNetwork(checkerCount int, hostKind scaleHostKind) *scaleNetwork {
+	n := &scaleNetwork{scheduler: looptest.NewScheduler(1), hostKind: hostKind, committees: map[protocol.Hash]*protocol.Committees{}}
 	meshHostCount := checkerCount / checkersPerMeshHost
 	hosts := make([]protocol.Host, meshHostCount)
-	if hasLeaves {
+	if hostKind != hostsWithTwentyCheckers {
 		hosts = make([]protocol.Host, checkerCount)
 	}
 	accounts := testchain.Accounts{}
@@ -76,48 +94,82 @@ func newScaleNetwork(checkerCount int, hasLeaves bool) *scaleNetwork {
 		}
 	}
 	spec.HostsHash, n.scheme = protocol.HashHosts(hosts), newLinearScheme(n.scheduler.Random(), checkerCount, scaleProducerCount)
-	n.chain = protocol.NewChain(spec, hosts, n.scheme)
+	n.chain = protocol.NewChain(spec, hosts, meteredScheme{n.scheme, &n.hostCost})
 	n.directory, n.isFaulty = membership.NewChainDirectory(n.chain), make([]bool, len(n.nodeKeys))
-	meshSize := wire.Peer(scaleProducerCount + meshHostCount)
-	n.overlay = n.directory.NewOverlay(func(peer wire.Peer) bool { return peer < meshSize }, nil)
-	for peer := range wire.Peer(len(n.nodeKeys)) {
-		n.startNode(peer, accounts)
+	n.accounts, n.meshSize = accounts, wire.Peer(scaleProducerCount+meshHostCount)
+	n.overlay = n.directory.NewOverlay(func(peer wire.Peer) bool { return peer < n.meshSize }, nil)
+	for range n.nodeKeys {
+		n.processes = append(n.processes, &scaleProcess{})
 	}
-	for peer, handler := range n.handlers[meshSize:] {
-		for _, uplink := range n.overlay.GetUplinks(meshSize + wire.Peer(peer)) {
-			handler.HandleConnect(uplink)
+	if hostKind == hostsWhole {
+		n.startAllNodes(time.Second)
+		return n
+	}
+	for peer := range wire.Peer(len(n.nodeKeys)) {
+		n.startNode(peer)
+	}
+	for peer, p := range n.processes[n.meshSize:] {
+		for _, uplink := range n.overlay.GetUplinks(n.meshSize + wire.Peer(peer)) {
+			p.handler.HandleConnect(uplink)
 		}
 	}
 	return n
 }
 
-func (n *scaleNetwork) startNode(peer wire.Peer, accounts testchain.Accounts) {
-	var loop eventloop.Loop = n.scheduler.NewLoop()
+func (n *scaleNetwork) startNode(peer wire.Peer) {
+	p := n.processes[peer]
+	p.loop = n.scheduler.NewLoop()
+	var loop eventloop.Loop = p.loop
 	if peer < scaleProducerCount {
 		loop = timedLoop{loop, &n.cost.cpuTime}
+	} else if n.hostKind == hostsWhole {
+		p.loop.MaxWorkDelay, loop = 0, singleCoreLoop{p.loop, n, p}
 	}
 	var network wire.Network = scaleLinks{n, peer}
 	wrapHandler := func(handler wire.Handler) wire.Handler { return handler }
 	if n.overlay != nil {
 		started := router.New(router.Options{Chain: n.chain, Directory: n.directory, Self: peer, Key: n.nodeKeys[peer], Overlay: n.overlay, Loop: loop, Links: network, Seed: uint64(peer)})
-		network, wrapHandler = started, started.WrapHandler
+		network, wrapHandler = sumCorruptingNetwork{started, scaleLinks{n, peer}}, started.WrapHandler
 	}
-	if n.loops = append(n.loops, loop); peer >= scaleProducerCount {
-		n.handlers = append(n.handlers, wrapHandler(newScaleHost(n, peer, loop, network)))
-		return
+	switch p.timedLoop = loop; {
+	case peer < scaleProducerCount:
+		p.handler = wrapHandler(n.startProducer(peer, loop, network))
+	case n.hostKind == hostsWhole:
+		p.handler = wrapHandler(n.startWholeHost(peer, loop, network))
+	default:
+		p.handler = wrapHandler(newScaleHost(n, peer, loop, network))
 	}
-	chain, disk := n.chain.WrapSchemes(func(scheme protocol.Scheme) protocol.Scheme { return meteredScheme{scheme, &n.cost} }), newEmptyDisk()
-	assertSuccess(agreement.CreateLog(disk.files))
+}
+
+func (n *scaleNetwork) startProducer(peer wire.Peer, loop eventloop.Loop, network wire.Network) wire.Handler {
+	chain, disk := n.chain.WrapSchemes(func(scheme protocol.Scheme) protocol.Scheme { return meteredScheme{scheme, &n.cost} }), &n.processes[peer].disk
+	if disk.files == nil {
+		*disk = newEmptyDisk()
+		assertSuccess(agreement.CreateLog(disk.files))
+	}
+	hooks := byzantine.NewForgeryHooks(chain, func(height uint64, _ string) { n.forgedHeight = height }, func(height uint64, _ *protocol.Header, _ bool) *byzantine.Forgery {
+		if n.forgedHeight == 0 || n.forgedHeight == height {
+			return n.forgery
+		}
+		return nil
+	})
 	store, err := records.Open(disk.database, chain, records.NewDefaultRetention())
 	assertSuccess(err)
 	node, err := producer.New(producer.Options{
 		Chain: chain, Directory: n.directory, Index: int(peer), NodeKey: n.nodeKeys[peer], SealKey: linearSealKey{n.scheme, int(peer)}, Loop: loop, Network: network, Overlay: n.overlay,
 		FileSystem: disk.files, Database: disk.database, Records: store, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(uint64(peer), 0)),
-		OnFatal: assertSuccess, Settings: producer.NewDefaultSettings(), LoadGenesisState: func() (*state.State, error) { return state.Build(0, accounts.ListLeaves()) },
+		OnFatal: assertSuccess, Settings: producer.NewDefaultSettings(), LoadGenesisState: func() (*state.State, error) { return state.Build(0, n.accounts.ListLeaves()) },
+		Policy: byzantine.Policy{ListHooks: func(uint64) []byzantine.PolicyHooks {
+			if n.forgery == nil {
+				return nil
+			}
+			return []byzantine.PolicyHooks{hooks}
+		}},
 	})
 	assertSuccess(err)
-	n.producers, n.handlers = append(n.producers, node), append(n.handlers, wrapHandler(node))
+	n.producers = append(n.producers, node)
 	loop.Post(node.Start)
+	return node
 }
 
 // getCommittees shares one shuffle of the pool among all hosts.
@@ -137,7 +189,7 @@ type scaleLinks struct {
 
 func (l scaleLinks) IsConnected(peer wire.Peer) bool {
 	last := max(l.self, peer)
-	return peer != l.self && (!l.overlay.IsLeaf(last) || slices.Contains(l.overlay.GetUplinks(last)[:], min(l.self, peer)))
+	return peer != l.self && l.processes[peer].loop != nil && (!l.overlay.IsLeaf(last) || slices.Contains(l.overlay.GetUplinks(last)[:], min(l.self, peer)))
 }
 
 func (l scaleLinks) Send(message wire.Message, peers ...wire.Peer) {
@@ -147,11 +199,15 @@ func (l scaleLinks) Send(message wire.Message, peers ...wire.Peer) {
 		}
 	}
 	if announced, isAnnouncement := message.(*wire.Announcement); isAnnouncement && announced.Certificate.Header.Number > uint64(len(l.finalityTimes)) {
+		l.finalHeight = announced.Certificate.Header.Height
 		l.finalityTimes = append(l.finalityTimes, l.scheduler.Now().Sub(time.UnixMilli(int64(announced.Certificate.Header.TimestampMS))))
 	}
-	size := 0
+	if void, isVoid := message.(*wire.Void); isVoid {
+		l.voidHeight = void.Certificate.Height
+	}
+	isCensored, size := l.areProducersCensoring && l.self < scaleProducerCount && isAboutLists(message), 0
 	for _, peer := range peers {
-		if !l.IsConnected(peer) {
+		if !l.IsConnected(peer) || isCensored && peer >= scaleProducerCount {
 			continue
 		}
 		if l.self < scaleProducerCount != (peer < scaleProducerCount) {
@@ -161,21 +217,52 @@ func (l scaleLinks) Send(message wire.Message, peers ...wire.Peer) {
 			l.cost.messageCount, l.cost.byteCount = l.cost.messageCount+1, l.cost.byteCount+size
 		}
 		delay := 2*time.Millisecond + time.Duration(rand.NewPCG(uint64(min(l.self, peer)), uint64(max(l.self, peer))).Uint64()%uint64(18*time.Millisecond))
-		l.loops[peer].After(delay, func() { l.handlers[peer].HandleMessage(l.self, message) })
+		receiver, handler := l.processes[peer], l.processes[peer].handler
+		receiver.timedLoop.After(delay+l.processes[l.self].chargeCore(l.scheduler.Elapsed(), messageCost), func() {
+			receiver.receivedCount++
+			receiver.chargeCore(l.scheduler.Elapsed(), messageCost)
+			handler.HandleMessage(l.self, message)
+		})
 	}
+}
+
+// isAboutLists also holds for every envelope of a host.
+func isAboutLists(message wire.Message) bool {
+	if envelope, isEnvelope := message.(*wire.Envelope); isEnvelope && envelope.Origin >= scaleProducerCount {
+		return true
+	}
+	switch byzantine.DecodePayload(message).(type) {
+	case *wire.ListNotice, *wire.CertifiedList:
+		return true
+	}
+	return false
 }
 
 // mishandleMessage makes a third of the faulty hosts drop all that they forward, a third corrupt the aggregates, and a third the buckets.
 func (l scaleLinks) mishandleMessage(message wire.Message) wire.Message {
 	_, isAggregate := message.(*wire.AggregateVote)
+	_, isSum := message.(*wire.PartialSum)
 	_, isBucket := message.(*wire.LeafBucket)
 	switch kind := l.self % 3; {
-	case kind == 0 && (isAggregate || isBucket || byzantine.DecodePayload(message) != message):
+	case kind == 0 && (isAggregate || isSum || isBucket || byzantine.DecodePayload(message) != message):
 		return nil
 	case kind == 1 && isAggregate, kind == 2 && isBucket:
 		return byzantine.CorruptMessage(message, encodeScalar(1), l.scheduler.Random())
 	}
 	return message
+}
+
+// sumCorruptingNetwork is above the router, because the sums for a leaf travel in envelopes that their sender signs.
+type sumCorruptingNetwork struct {
+	wire.Network
+	links scaleLinks
+}
+
+func (n sumCorruptingNetwork) Send(message wire.Message, peers ...wire.Peer) {
+	if _, isSum := message.(*wire.PartialSum); isSum && n.links.isFaulty[n.links.self] {
+		message = byzantine.CorruptMessage(message, encodeScalar(1), n.links.scheduler.Random())
+	}
+	n.Network.Send(message, peers...)
 }
 
 type linearSealKey struct {

@@ -60,11 +60,11 @@ func TestLeavesCostProducersLittle(t *testing.T) {
 		t.Parallel()
 	}
 	var nonce uint64
-	n := newScaleNetwork(*scaleCheckersFlag, false)
+	n := newScaleNetwork(*scaleCheckersFlag, hostsWithTwentyCheckers)
 	n.scheduler.RunFor(2500 * time.Millisecond)
 	baseline, _ := n.runBlocks(t, "20 checkers on each host", 4, &nonce)
 
-	n, nonce = newScaleNetwork(*scaleCheckersFlag, true), 0
+	n, nonce = newScaleNetwork(*scaleCheckersFlag, hostsWithOneChecker), 0
 	n.scheduler.RunFor(2500 * time.Millisecond)
 	healthy, _ := n.runBlocks(t, "1 checker on each host", 4, &nonce)
 	// Each leaf's own vote alone would be 20 times the baseline's.
