@@ -7,6 +7,7 @@ export type ErrorCode =
   | 'insufficient_funds'
   | 'idempotency_conflict'
   | 'same_terms'
+  | 'too_late'
   | 'excessive_fee'
   | 'incomplete_history'
   | 'unexplained_balance'

@@ -19,6 +19,8 @@ export interface VerifiedReceipt extends MemoParts {
   /** What the sender or its sponsor paid. Only a `failed` result of version 3 has it. */
   readonly paidFee?: bigint;
   readonly bucket: number;
+  /** Its index in the bucket. */
+  readonly index: number;
   readonly block: FinalBlock;
   /** The encoded receipt, which anybody with the genesis can verify. */
   readonly bytes: Uint8Array;
@@ -50,7 +52,7 @@ export function verifyTransactionProof(chain: Chain, block: FinalBlock, proof: T
   const descriptor = verifyDescriptor(epoch, block.header, bucket, proof.descriptorProof);
   const id = computeTransferId(chain.id, transfer);
   verifyMerklePath(descriptor.resultRoot, hashResult(id, proof), proof.index, descriptor.transactionCount, proof.path);
-  return { id, sender: deriveAddress(transfer.senderKey), transfer, ...splitMemo(transfer.memo), result, ...(paidFee !== undefined && { paidFee }), bucket, block, bytes: encode(Receipt, { certificate: block.certificate, proof }) };
+  return { id, sender: deriveAddress(transfer.senderKey), transfer, ...splitMemo(transfer.memo), result, ...(paidFee !== undefined && { paidFee }), bucket, index: proof.index, block, bytes: encode(Receipt, { certificate: block.certificate, proof }) };
 }
 
 /** Verifies an account, or its absence, in `block`. The caller compares the result's address with the one that it asked for. */

@@ -75,6 +75,9 @@ const Binding = struct({ reference, nonce: u64, boundReferences: list(reference,
 export type Binding = Decoded<typeof Binding>;
 export const Bindings = list(Binding, MAX_RESERVED_COUNT);
 
+/** The expiries of invoices, by the references of their payments. */
+export const Deadlines = list(struct({ reference, deadlineMs: u64 }), MAX_OPEN_PAYMENT_COUNT);
+
 /** The imported transfers whose record names have one prefix. */
 export const ImportedPartition = list(struct({
   name: reference,

@@ -11,6 +11,7 @@ import { isBuiltInSigner, signTransfer, verifyTransferSignature, type Signer } f
 import { HistorySearchError, searchHistory } from './history-search.ts';
 import { requestReceipt } from './imported-receipts.ts';
 import { readAccountThroughCheckers } from './inclusion.ts';
+import { InvoiceDeadlines } from './invoice-deadlines.ts';
 import { NonceConfirmation } from './nonce-confirmation.ts';
 import { addNonce, findMissingNonce, hasNonce, type NonceSet } from './nonce-set.ts';
 import type { PaymentStore } from './payment-store.ts';
@@ -56,6 +57,7 @@ export class PaymentSigner {
   isReadDenied = false;
   private readonly options: SigningOptions;
   readonly confirmation = new NonceConfirmation();
+  readonly deadlines: InvoiceDeadlines;
   /** The balance of `lastAccount`, less the transfers that are signed for its nonce and later ones. It is 0 after a failed transfer. */
   private availableBalance = 0n;
   /** The last read of the account succeeded. */
@@ -71,6 +73,7 @@ export class PaymentSigner {
   constructor(options: SigningOptions) {
     this.address = deriveAddress(options.signer.publicKey);
     this.options = options;
+    this.deadlines = new InvoiceDeadlines(options.client, options.signer.publicKey);
   }
 
   /** Returns the latest number if the chain has kept its pace since a recent read, or undefined without one. */
@@ -130,6 +133,9 @@ export class PaymentSigner {
     // The reads may have proved an epoch with another `min_fee`.
     if (client.chain.parameters.minFee !== minFee) this.checkTerms(unsigned);
     await this.requireUniqueTerms(unsigned);
+    for (const { idempotencyKey } of unsigned) {
+      requireCondition((await this.deadlines.getLastNumber(idempotencyKey)) > (this.estimateNumber() ?? client.latestHeader.number), 'too_late', `payment ${JSON.stringify(idempotencyKey)}: the payment request has expired, and nothing was signed`);
+    }
     const reservationFee = source === 'required' ? await this.computeReservationFee(unsigned) : 0n;
     if (hasBalance && !this.isFunded(unsigned, reservationFee)) await this.releaseSignedPayments(waiting.listChecked(unsigned));
     if (unsigned.length === 0) return;
@@ -157,7 +163,8 @@ export class PaymentSigner {
 
   readonly signPayment = async ({ idempotencyKey, recipient, amount, fee, memo, allowSameTerms, firstNonce = 0n, expiry = this.computeExpiry(), isKeyRandom = false }: PaymentTerms, nonce: bigint, state: WalletState): Promise<PaymentRecord> => {
     const { client: { chain }, signer, waiting } = this.options;
-    const fields = { recipient, amount, fee, nonce, expiry, memo: joinMemo(memo, deriveCanonicalReference(signer.publicKey, idempotencyKey)) };
+    const lastNumber = await this.deadlines.getLastNumber(idempotencyKey);
+    const fields = { recipient, amount, fee, nonce, expiry: expiry < lastNumber ? expiry : lastNumber, memo: joinMemo(memo, deriveCanonicalReference(signer.publicKey, idempotencyKey)) };
     const transfer = await signTransfer(chain.id, signer, fields);
     // An invalid signature from an external signer would reserve the nonce for good.
     if (!isBuiltInSigner(signer)) verifyTransferSignature(chain.id, transfer);

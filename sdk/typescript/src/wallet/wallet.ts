@@ -8,6 +8,7 @@ import type { VerifiedAccount } from '../protocol/receipt.ts';
 import type { Signer } from '../protocol/transfer.ts';
 import { Delivery, type WalletContext } from './delivery.ts';
 import { fetchImportedReceipts, listImportedPayments } from './imported-receipts.ts';
+import { deriveInvoiceKey, normalizeInvoice, type Invoice } from './invoice.ts';
 import { watchChain } from './monitor.ts';
 import { PaymentStore, type CallStart } from './payment-store.ts';
 import { describePayment, describeUnsigned, type Payment } from './payment.ts';
@@ -99,6 +100,14 @@ export class Wallet {
   async send(request: PaymentRequest, options: WaitOptions = {}): Promise<Payment> {
     const terms = parseRequest(this.client.chain, request);
     return getElement(await this.runCall([terms], (start) => runWithDeadline(options, (signal) => this.sendPayments([terms], start, signal, options.onUpdate))), 0);
+  }
+
+  /** Is `send` for an invoice, which the account pays once on all its devices. An unpaid one that has expired throws `too_late`, or leaves the queue. */
+  async payInvoice(invoice: Invoice, options: WaitOptions & Omit<PaymentRequest, 'idempotencyKey' | 'recipient' | 'amount' | 'memo' | 'isNewKey'> = {}): Promise<Payment> {
+    const [{ chainId, recipient, amount, reference, expiryMs }, idempotencyKey] = [normalizeInvoice(invoice), deriveInvoiceKey(invoice)];
+    requireCondition(chainId === this.client.chain.id, 'wrong_chain', `the payment request is for chain ${chainId}, and this wallet is on ${this.client.chain.id}`);
+    await this.signer.deadlines.saveDeadline(idempotencyKey, expiryMs);
+    return this.send({ ...options, idempotencyKey, recipient, amount, memo: reference, isNewKey: false }, options);
   }
 
   /**
@@ -250,7 +259,7 @@ export class Wallet {
   private isProvenRefusal(error: unknown, { amount, fee }: PaymentTerms): boolean {
     // The open payments that take the balance may still expire.
     if (hasErrorCode(error, 'insufficient_funds')) return (this.signer.lastAccount?.balance ?? MAX_U64) < amount + fee;
-    return hasErrorCode(error, 'invalid_argument', 'same_terms');
+    return hasErrorCode(error, 'invalid_argument', 'same_terms', 'too_late');
   }
 
   /** Returns those of `payments` that can be signed now. It checks them together, and one by one if that is refused. */
@@ -263,14 +272,14 @@ export class Wallet {
         const lowestNonce = payments.reduce((min, { firstNonce }) => (firstNonce < min ? firstNonce : min), MAX_U64);
         return this.checkQueuedPayments(payments.filter(({ firstNonce }) => firstNonce > lowestNonce), tracker, signal, 'last');
       }
-      if (!hasErrorCode(error, 'insufficient_funds', 'excessive_fee', 'invalid_argument', 'same_terms')) throw error;
+      if (!hasErrorCode(error, 'insufficient_funds', 'excessive_fee', 'invalid_argument', 'same_terms', 'too_late')) throw error;
       if (payments.length === 1 && this.isProvenRefusal(error, getElement(payments, 0))) {
         // A refused payment must not wait in the queue until the account is funded.
         await this.cancelPayment(getElement(payments, 0).idempotencyKey);
         await tracker.updatePayments();
       }
       // Invalid terms are refused before the account is read.
-      if (hasErrorCode(error, 'insufficient_funds', 'same_terms')) source = 'last';
+      if (hasErrorCode(error, 'insufficient_funds', 'same_terms', 'too_late')) source = 'last';
     }
     const accepted: QueuedPayment[] = [];
     if (payments.length > 1) for (const terms of payments) accepted.push(...(await this.checkQueuedPayments([terms], tracker, signal, source)));

@@ -1,0 +1,69 @@
+// A merchant's request for one payment, and its URI.
+import { matchHash, type Hex } from '../bytes.ts';
+import { convertFailure, getElement, requireCondition } from '../errors.ts';
+import { parseChecksummedAddress, type Address } from '../protocol/address.ts';
+import { MAX_U64 } from '../protocol/codec.ts';
+import { ZERO_HASH } from '../protocol/hashes.ts';
+
+const MAX_URI_LENGTH = 1024;
+/** The end of the year 9999. */
+const MAX_EXPIRY_MS = 253_402_300_799_999;
+/** It has no space, so the memo of a refund never names an invoice. */
+const REFERENCE_PATTERN = /^[A-Za-z0-9][A-Za-z0-9._:/#-]{0,63}$/;
+
+/** Starts the idempotency key of an invoice's payment. */
+export const INVOICE_KEY_PREFIX = 'bucketchain-request/';
+
+/** A merchant's request for one payment. Its URI is public and unsigned. */
+export interface Invoice {
+  readonly chainId: Hex;
+  readonly recipient: Address;
+  readonly amount: bigint;
+  /** Becomes the payment's memo, and is never used twice by a recipient. It has 1 to 64 ASCII letters and digits, and after the first also any of `._:/#-`. */
+  readonly reference: string;
+  /** A payment is late from this time on, rounded down to a second. */
+  readonly expiryMs: number;
+}
+
+/** Returns the canonical form of `invoice`, or throws `invalid_argument`. */
+export function normalizeInvoice({ chainId, recipient, amount, reference, expiryMs }: Invoice): Invoice {
+  const hash = matchHash(chainId);
+  requireCondition(hash && hash !== ZERO_HASH, 'invalid_argument', `the chain is ${JSON.stringify(chainId)}, expected a genesis hash of 64 hexadecimal digits`);
+  requireCondition(typeof amount === 'bigint' && amount >= 1n && amount <= MAX_U64, 'invalid_argument', `the amount is ${String(amount)}, expected a bigint from 1 to ${MAX_U64}`);
+  requireCondition(typeof reference === 'string' && REFERENCE_PATTERN.test(reference), 'invalid_argument', `the reference is ${JSON.stringify(reference)}, expected 1 to 64 ASCII letters and digits, and after the first also any of ._:/#-`);
+  requireCondition(typeof expiryMs === 'number' && expiryMs >= 1000 && expiryMs <= MAX_EXPIRY_MS, 'invalid_argument', `the expiry is ${expiryMs} ms, expected a Unix time from 1000 to ${MAX_EXPIRY_MS} ms`);
+  return { chainId: hash, recipient: parseChecksummedAddress(recipient, 'the recipient'), amount, reference, expiryMs: Math.floor(expiryMs / 1000) * 1000 };
+}
+
+/** Returns the text for a link or a QR code. The chain is last and has a fixed length, so no truncated URI parses. */
+export function encodeInvoice(invoice: Invoice): string {
+  const { chainId, recipient, amount, reference, expiryMs } = normalizeInvoice(invoice);
+  return `bucketchain:${recipient}?amount=${amount}&reference=${encodeURIComponent(reference)}&expires=${expiryMs / 1000}&chain=${chainId}`;
+}
+
+/** Is the inverse of `encodeInvoice`, and throws `invalid_argument`. It ignores unknown parameters, and white space, quotes and angle brackets around the URI. */
+export function parseInvoice(text: string): Invoice {
+  return convertFailure('invalid_argument', 'the payment request is not valid', () => {
+    requireCondition(text.length <= MAX_URI_LENGTH, 'invalid_argument', `it has ${text.length} characters, the maximum is ${MAX_URI_LENGTH}`);
+    const uri = text.replace(/^[\s\u200b<>"']+|[\s\u200b<>"']+$/g, '').replace(/&amp;/g, '&');
+    const [, recipient, query = ''] = /^bucketchain:(?:\/\/)?([^?]*?)\/?(?:\?([^]*))?$/i.exec(uri) ?? [];
+    requireCondition(recipient !== undefined, 'invalid_argument', 'it does not start with "bucketchain:"');
+    // React Native's URLSearchParams cannot parse a query.
+    const pairs = query.split('&').map((pair) => pair.split(/=([^]*)/, 2).map(decodeURIComponent));
+    const getParameter = (name: string) => {
+      const values = pairs.filter(([key]) => key === name).map(([, value = '']) => value);
+      requireCondition(values.length === 1, 'invalid_argument', `it has the parameter ${name} ${values.length} times, expected once`);
+      return getElement(values, 0);
+    };
+    const [amount, seconds] = [getParameter('amount'), getParameter('expires')];
+    requireCondition(/^\d+$/.test(amount), 'invalid_argument', `the amount is ${JSON.stringify(amount)}, expected a count of the smallest unit in decimal digits`);
+    requireCondition(/^\d+$/.test(seconds), 'invalid_argument', `the expiry is ${JSON.stringify(seconds)}, expected Unix seconds`);
+    return normalizeInvoice({ chainId: getParameter('chain'), recipient, amount: BigInt(amount), reference: getParameter('reference'), expiryMs: 1000 * Number(seconds) });
+  });
+}
+
+/** Returns the idempotency key under which every wallet pays `invoice`. */
+export function deriveInvoiceKey(invoice: Invoice): string {
+  const { recipient, reference } = normalizeInvoice(invoice);
+  return `${INVOICE_KEY_PREFIX}${recipient}/${reference}`;
+}
