@@ -1,7 +1,5 @@
 package protocol
 
-import "encoding/hex"
-
 const (
 	// MaxPoolSize bounds the waiting, active and leaving bonds together, and so the pool of version 3.
 	MaxPoolSize = 1 << 15
@@ -121,7 +119,7 @@ func (t *BondTable) listHosts(genesisHosts []Host) (hosts []Host) {
 		if len(hosts) == 0 || hosts[len(hosts)-1].NodeKey != bond.NodeKey {
 			name, isFounder := names[bond.NodeKey]
 			if !isFounder {
-				name = hex.EncodeToString(bond.NodeKey[:])
+				name = FormatHostName(bond.NodeKey)
 			}
 			hosts = append(hosts, Host{Name: name, NodeKey: bond.NodeKey})
 		}

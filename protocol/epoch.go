@@ -15,7 +15,8 @@ type Epoch struct {
 	// RegistryHash is the hash that headers name: that of Record, or else of the checker keys.
 	RegistryHash Hash
 	Producers    []Producer
-	// Hosts is empty for a chain that was opened from a LightGenesis.
+	// Hosts is empty for a chain that was opened from a LightGenesis. A record names no node keys, so without a state
+	// a changed pool has one placeholder host, with the zero key and every checker.
 	Hosts []Host
 	// Scheme is bound to the epoch's checker keys and seal keys.
 	Scheme Scheme
@@ -31,8 +32,8 @@ type Epoch struct {
 	checkerEnds []uint32
 	// pool is nil unless the chain was opened from a genesis.
 	pool *pool
-	// payouts is nil unless the epoch came from an EpochState. Copies of the epoch share it.
-	payouts *atomic.Pointer[Payouts]
+	// state is nil unless the epoch came from an EpochState. Copies of the epoch share it.
+	state *atomic.Pointer[retainedState]
 	// firstState is set only in epoch 1. Later bond tables would take megabytes for each epoch of the chain's life.
 	firstState *EpochState
 	// migration and inheritedBonds are those of the Genesis from which epoch 1 came.
@@ -40,14 +41,20 @@ type Epoch struct {
 	inheritedBonds *BondTable
 }
 
-// HasState reports whether the epoch came from an EpochState, so that its CollectedDepositCount is known.
-func (e *Epoch) HasState() bool { return e.payouts != nil }
+// retainedState is the part of an EpochState that a node needs only while the epoch is recent.
+type retainedState struct {
+	payouts     Payouts
+	joinedBonds []JoinedBond
+}
 
-// ReleasePayouts frees the payouts of an epoch whose first block is final. NewBlockContext then returns ErrUncommitted
+// HasState reports whether the epoch came from an EpochState, so that its CollectedDepositCount is known.
+func (e *Epoch) HasState() bool { return e.state != nil }
+
+// ReleasePayouts frees the payouts and joined bonds of an epoch whose first block is final. NewBlockContext then returns ErrUncommitted
 // for that block, as it does in an epoch without a state.
 func (e *Epoch) ReleasePayouts() {
 	if e.HasState() {
-		e.payouts.Store(new(Payouts))
+		e.state.Store(&retainedState{})
 	}
 }
 
@@ -55,7 +62,7 @@ func (e *Epoch) getPayouts() Payouts {
 	if !e.HasState() {
 		return nil
 	}
-	return *e.payouts.Load()
+	return e.state.Load().payouts
 }
 
 // GetChainID returns the ID of the epoch's chain.

@@ -29,7 +29,7 @@ func ApplyEpochProof(chain *Chain, proof *EpochProof) (*Chain, error) {
 	return extended, nil
 }
 
-// ApplyEpochRecord returns a copy of the chain with the next epoch, which has no payouts, and hosts only if the pool stays.
+// ApplyEpochRecord returns a copy of the chain with the next epoch, which has no payouts, and known hosts only if the pool stays.
 // It checks the hash link and no signature, so the caller must know that record, or a later one that links to it, is the chain's.
 // record must not change afterwards.
 func ApplyEpochRecord(chain *Chain, record *EpochRecord) (*Chain, error) {
@@ -49,14 +49,14 @@ func ApplyEpochState(chain *Chain, state *EpochState) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(next.Hosts) == 0 {
+	if !next.HasKnownHosts() {
 		next.Hosts = state.Table.listHosts(chain.GetGenesisEpoch().Hosts)
 	}
 	if state.Record.Index == 1 {
 		next.firstState = state
 	}
-	next.CollectedDepositCount, next.payouts = state.Table.DepositCount, new(atomic.Pointer[Payouts])
-	next.payouts.Store(new(state.Payouts))
+	next.CollectedDepositCount, next.state = state.Table.DepositCount, new(atomic.Pointer[retainedState])
+	next.state.Store(&retainedState{state.Payouts, state.Table.listJoinedBonds(chain.GetGenesisEpoch().CheckerCount)})
 	// A node prepares an epoch in the background, so that the boundary does not wait for the keys to be parsed.
 	if state.Record.Index > 1 {
 		next.pool.load().getRegistry()
@@ -96,6 +96,8 @@ func (e *Epoch) applyRecord(record *EpochRecord) (*Epoch, error) {
 	}
 	if len(record.Removed)+len(record.Added) == 0 {
 		next.Hosts = e.Hosts
+	} else if len(e.Hosts) > 0 {
+		next.Hosts = []Host{newUnknownHost(next.CheckerCount)}
 	}
 	if !e.isVersion3 {
 		next.Scheme = e.Scheme

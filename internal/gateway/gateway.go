@@ -104,7 +104,7 @@ func New(options Options) (*Gateway, error) {
 		return nil, err
 	}
 	node := environment.New(options.Loop, environment.Options{
-		Chain: chain, Self: upstreams.GetSelf(), Network: upstreams, Logger: options.Logger, Random: options.Random,
+		Chain: chain, Directory: upstreams.Directory, Self: upstreams.GetSelf(), Network: upstreams, Logger: options.Logger, Random: options.Random,
 		Metrics: options.Metrics, MetricPrefix: "bucketchain_gateway_", Fail: g.fail,
 	})
 	node.SetFinalNumber(head().Header.Number)
@@ -123,12 +123,12 @@ func New(options Options) (*Gateway, error) {
 		Sources: sources, GetClaim: upstreams.GetClaim, GetName: upstreams.GetName, SnapshotDistance: options.Settings.SnapshotSyncDistance,
 	})
 	g.gossip = gossip.New(gossip.Options{
-		Chain: chain, Self: node.Self, Loop: options.Loop, Network: upstreams, Records: options.Records, Random: node.Random, Logger: node.Logger,
+		Chain: chain, Directory: node.Directory, Self: node.Self, Loop: options.Loop, Network: upstreams, Records: options.Records, Random: node.Random, Logger: node.Logger,
 		OnFraud: func(proof *protocol.FraudProof) { g.tracker.HandleFraud(proof.Header) }, OnFatal: g.fail,
 	})
 	// A gateway cannot tell which nodes reach each other, so it has no IsReachable.
 	g.health = health.NewMonitor(health.Options{
-		Chain: chain, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics, MaxClockLag: math.MaxInt64,
+		Chain: chain, Directory: node.Directory, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics, MaxClockLag: math.MaxInt64,
 	}, head().Header.Number)
 	g.observer = participation.NewObserver(node, nil)
 	g.Forwarder = submission.NewForwarder(submission.Options{Environment: node, Ledger: g.Ledger, Upstreams: upstreams, CheckReady: g.checkAdmission})
@@ -141,7 +141,7 @@ func New(options Options) (*Gateway, error) {
 		return nil, err
 	}
 	g.tracker, err = finality.Open(finality.Options{
-		Chain: chain, Loop: options.Loop, Network: upstreams, Queue: node.Verifications, Database: options.Database, Records: options.Records, Logger: node.Logger,
+		Chain: chain, Directory: node.Directory, Loop: options.Loop, Network: upstreams, Queue: node.Verifications, Database: options.Database, Records: options.Records, Logger: node.Logger,
 		Epochs: g.epochs, OnCertificate: g.handleCertificate, OnVoid: func(*protocol.VoidCertificate) {}, OnAlarm: func(string) { g.halt() }, OnFatal: g.fail,
 	})
 	return g, err

@@ -73,9 +73,9 @@ func (p *process) registerStatusMetrics(nodeService service.Node) {
 	}
 	addGauge("disk_available_bytes", "Free space on the file system of the data directory.", nil, func() float64 { return float64(getDiskUsage().AvailBytes) })
 	addGauge("disk_size_bytes", "Size of the file system of the data directory.", nil, func() float64 { return float64(getDiskUsage().TotalBytes) })
-	for role, peers := range map[api.Role][]wire.Peer{api.RoleProducer: p.Directory.ListProducers(), api.RoleChecker: p.Directory.ListHosts()} {
+	for role, listPeers := range map[api.Role]func() []wire.Peer{api.RoleProducer: p.Directory.ListProducers, api.RoleChecker: p.Directory.ListHosts} {
 		addGauge("connected_peers", "Other nodes with an open connection. A gateway counts its upstreams that answer.", prometheus.Labels{"peer_role": string(role)}, func() (count float64) {
-			for _, peer := range peers {
+			for _, peer := range listPeers() {
 				if p.network.IsConnected(peer) {
 					count++
 				}

@@ -126,7 +126,7 @@ func (p *process) openListeners(ctx context.Context) (err error) {
 	var socketCount int
 	if p.role == api.RoleGateway {
 		upstreams := upstream.NewSet(upstream.Options{Chain: p.Chain, URLs: p.config.Gateway.Upstreams, Loop: p.loop, Logger: p.logger, SharedSocketCount: p.descriptors.limit / 16})
-		p.network, socketCount = upstreams, upstreams.CountSockets()
+		p.network, p.Directory, socketCount = upstreams, upstreams.Directory, upstreams.CountSockets()
 	} else if socketCount, err = p.openMesh(ctx); err != nil {
 		return err
 	}

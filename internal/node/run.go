@@ -36,6 +36,7 @@ func Run(ctx context.Context, role api.Role, configuration *config.Config, hooks
 	logger, p.hooks, p.stop = p.logger, hooks, stop
 	if err = p.openStorage(role); err == nil {
 		p.Chain = p.records.Epochs.Chain
+		p.Directory = p.Directory.Bind(p.Chain)
 		if err = p.openListeners(runContext); err == nil {
 			err = p.serve(runContext, func() bool { return ctx.Err() != nil })
 		}

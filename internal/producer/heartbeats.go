@@ -44,7 +44,7 @@ func (p *Producer) handleHeartbeat(sender wire.Peer, heartbeat *wire.Heartbeat) 
 		p.guard.Advance(p.sessions)
 		p.publishStatus()
 	}
-	if message := p.findRepair(heartbeat); message != nil && p.node.IsTimerDue(&p.nextRepairs[sender], repairDelay) {
+	if message := p.findRepair(heartbeat); message != nil && p.node.IsTimerDue(p.nextRepairs.At(sender), repairDelay) {
 		p.node.Network.Send(message, sender)
 	}
 	p.admission.ResendTransfersIfDue(sender, heartbeat)

@@ -88,7 +88,7 @@ type Producer struct {
 	announcer *announcer
 	// nextHeartbeat and nextProbe are uptimes, like each producer's element of nextRepairs.
 	nextHeartbeat, nextProbe time.Duration
-	nextRepairs              []time.Duration
+	nextRepairs              wire.PeerTable[time.Duration]
 	// lastHeard holds the uptime of each peer's latest message.
 	lastHeard map[wire.Peer]time.Duration
 	// reportedHeight is the Height of the last heartbeat.
@@ -119,7 +119,6 @@ func New(options Options) (*Producer, error) {
 		Chain: chain, Directory: directory, Self: directory.GetGenesisEpoch().ProducerPeers[options.Index], Network: options.Network, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		Overlay: options.Overlay, Random: options.Random, Metrics: options.Metrics, MetricPrefix: "bucketchain_producer_", Fail: p.fail,
 	})
-	p.nextRepairs = make([]time.Duration, directory.CountMembers())
 	p.early, p.lastHeard = instance.NewEarlyMessages(p.node), map[wire.Peer]time.Duration{}
 	if err := p.createFollower(); err != nil {
 		return nil, err

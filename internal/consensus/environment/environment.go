@@ -45,7 +45,7 @@ type Environment struct {
 	*pool.Messenger
 	// Loop is closed when the node halts.
 	Loop *eventloop.Scope
-	// Producers holds the producers of all epochs but Self, and Hosts their hosts.
+	// Producers holds the admitted producers but Self, and Hosts the admitted hosts. RefreshMembers replaces them and NeighborHosts.
 	Producers, Hosts []wire.Peer
 	// NeighborHosts is Hosts, except on a leaf, where it holds Self and the hosts among its uplinks.
 	NeighborHosts []wire.Peer
@@ -64,22 +64,28 @@ type Environment struct {
 // New returns the environment of a node that runs on loop.
 func New(loop eventloop.Loop, options Options) *Environment {
 	options.Directory = options.Directory.Bind(options.Chain)
-	e := &Environment{Options: options, Loop: eventloop.NewScope(loop), Hosts: options.Directory.ListHosts(), finalNumber: &atomic.Uint64{}}
-	e.Producers = slices.DeleteFunc(slices.Clone(e.Directory.ListProducers()), func(peer wire.Peer) bool { return peer == e.Self })
-	if e.NeighborHosts = e.Hosts; e.Overlay.IsLeaf(e.Self) {
-		uplinks := e.Overlay.GetUplinks(e.Self)[:]
-		e.NeighborHosts = nil
-		for _, host := range e.Hosts {
-			if host == e.Self || slices.Contains(uplinks, host) {
-				e.NeighborHosts = append(e.NeighborHosts, host)
-			}
-		}
-	}
+	e := &Environment{Options: options, Loop: eventloop.NewScope(loop), finalNumber: &atomic.Uint64{}}
+	e.RefreshMembers()
 	e.Messenger = pool.NewMessenger(e.Self, e.Network, e.Loop)
 	e.SetTopology(pool.Topology{Directory: e.Directory, Overlay: e.Overlay, Random: e.Random})
 	e.Verifications, e.requests = verification.NewQueue(e.Directory, e.Loop, e.Logger), verification.NewQueue(e.Directory, e.Loop, e.Logger)
 	e.invalidMessages = e.NewCounter("invalid_messages", "Peer messages that failed verification.")
 	return e
+}
+
+// RefreshMembers applies a change of the directory or the overlay to Producers, Hosts and NeighborHosts.
+func (e *Environment) RefreshMembers() {
+	e.Hosts = e.Directory.ListHosts()
+	if producers := slices.DeleteFunc(slices.Clone(e.Directory.ListProducers()), func(peer wire.Peer) bool { return peer == e.Self }); !slices.Equal(producers, e.Producers) {
+		e.Producers = producers
+	}
+	if e.NeighborHosts = e.Hosts; e.Overlay.IsLeaf(e.Self) {
+		uplinks := e.Overlay.GetUplinks(e.Self)[:]
+		e.NeighborHosts = slices.DeleteFunc(slices.Clone(e.Hosts), func(host wire.Peer) bool { return host != e.Self && !slices.Contains(uplinks, host) })
+	}
+	if !e.Directory.IsProducer(e.Self) && !slices.Contains(e.NeighborHosts, e.Self) && e.Overlay != nil {
+		e.NeighborHosts = append(e.NeighborHosts, e.Self)
+	}
 }
 
 // SetFinalNumber records the number of the node's latest final block.

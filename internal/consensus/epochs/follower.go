@@ -217,6 +217,7 @@ func (f *Follower) appendEpoch(getState func() (*protocol.EpochState, error), on
 		state, err := getState()
 		if err == nil {
 			err = f.Store.Append(proof, state)
+			f.Overlay.GetRevision() // The loop then finds the new members and uplinks computed.
 		}
 		return func() {
 			f.isAppending = false
@@ -235,7 +236,7 @@ func (f *Follower) appendEpoch(getState func() (*protocol.EpochState, error), on
 }
 
 func (f *Follower) handleAppended(proof *protocol.EpochProof, state *protocol.EpochState) {
-	if state != nil {
+	if f.RefreshMembers(); state != nil {
 		f.Logger.Info("the next epoch is prepared", "epoch", proof.Record.Index, "first_number", proof.Record.FirstNumber, "payout_count", len(state.Payouts))
 	}
 	if f.proofs, f.candidates, f.expiredCount, f.timeoutCount = f.proofs[1:], nil, 0, 0; len(f.proofs) == 0 {

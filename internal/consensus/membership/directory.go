@@ -1,10 +1,10 @@
-// Package membership identifies nodes. Between processes a node is named by its node key. Within a process it is
-// named by a wire.Peer, a dense handle that indexes slices and stays the same in every epoch.
+// Package membership identifies nodes. Between processes a node is named by its node key, or in short by a node ID.
+// Within a process it is named by a wire.Peer, a dense handle that indexes slices and stays the same in every epoch.
+// journal/changing-members.md has the design.
 package membership
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,154 +30,155 @@ type Member struct {
 	Name string
 }
 
-// ListGenesisMembers returns the producers and then the hosts of chain.
-func ListGenesisMembers(chain *protocol.Chain) []Member {
-	genesis := chain.GetGenesisEpoch()
-	return listMembers(genesis.Producers, genesis.Hosts)
+// NewJoinedHost returns the member for a host that the genesis lacks.
+func NewJoinedHost(key protocol.PublicKey) Member {
+	return Member{Key: key, Role: RoleHost, Name: protocol.FormatHostName(key)}
 }
 
-func listMembers(producers []protocol.Producer, hosts []protocol.Host) []Member {
-	members := make([]Member, 0, len(producers)+len(hosts))
-	for _, producer := range producers {
+// ListGenesisMembers returns the producers and then the hosts of chain.
+func ListGenesisMembers(chain *protocol.Chain) []Member { return listMembers(chain.GetGenesisEpoch()) }
+
+func listMembers(epoch *protocol.Epoch) []Member {
+	members := make([]Member, 0, len(epoch.Producers)+len(epoch.Hosts))
+	for _, producer := range epoch.Producers {
 		members = append(members, Member{Key: producer.NodeKey, Role: RoleProducer, Name: producer.Name})
 	}
-	for _, host := range hosts {
+	for _, host := range epoch.Hosts {
 		members = append(members, Member{Key: host.NodeKey, Role: RoleHost, Name: host.Name})
 	}
 	return members
 }
 
 // Directory maps node keys to handles and roles, and block numbers to epochs. It is safe for concurrent use.
-// Its members are fixed, and it gains the epochs of a live chain.
+// It gains the epochs of a live chain, and a handle for each new node key. It never reuses a handle.
 // Nothing but the directory may derive a role or an index from a handle.
 type Directory struct {
-	members []Member
-	peers   map[protocol.PublicKey]wire.Peer
-	chain   *protocol.Chain
-	// epochs is indexed by protocol.Epoch.Index, and may lag behind chain. extendMutex serializes its writers.
-	epochs      atomic.Pointer[[]*Epoch]
-	extendMutex sync.Mutex
-	// producers and hosts hold the members of all epochs, in order of their first appearance.
-	producers, hosts []wire.Peer
+	// chain is nil until Bind.
+	chain *protocol.Chain
+	// current may lag behind chain. writeMutex serializes its writers.
+	current    atomic.Pointer[roster]
+	writeMutex sync.Mutex
 }
 
 // NewDirectory gives each member its index as its handle. It fails if two members have the same key.
-// The directory has no epoch until Bind.
+// Until Bind, the directory has no epoch and admits every member.
 func NewDirectory(members []Member) (*Directory, error) {
-	directory := &Directory{members: members, peers: make(map[protocol.PublicKey]wire.Peer, len(members))}
-	for index, member := range members {
-		if other, exists := directory.peers[member.Key]; exists {
-			return nil, fmt.Errorf("nodes %q and %q have the same node key", members[other].Name, member.Name)
+	r := newRoster()
+	for _, member := range members {
+		if other, exists := r.peers[member.Key]; exists {
+			return nil, fmt.Errorf("nodes %q and %q have the same node key", r.members[other].Name, member.Name)
 		}
-		directory.peers[member.Key] = wire.Peer(index)
+		r.admitPeer(r.putMember(member))
 	}
+	directory := &Directory{}
+	directory.current.Store(r)
 	return directory, nil
 }
 
 // NewChainDirectory returns the directory of chain's members. The genesis members have their positions as handles.
-func NewChainDirectory(chain *protocol.Chain) *Directory { return (&Directory{}).Bind(chain) }
+func NewChainDirectory(chain *protocol.Chain) *Directory { return (*Directory)(nil).Bind(chain) }
 
 // Bind returns a directory with the epochs of chain, in which every node key of d keeps its handle and other keys
 // get the next handles. A nil d has no keys. It panics if an epoch repeats a node key.
+// Two directories may give a later key different handles, so the components of a node must share one.
 func (d *Directory) Bind(chain *protocol.Chain) *Directory {
-	bound := &Directory{chain: chain, peers: map[protocol.PublicKey]wire.Peer{}}
+	r := newRoster()
 	if d != nil {
 		if d.chain == chain {
 			return d
 		}
-		bound.members = slices.Clone(d.members)
-		maps.Copy(bound.peers, d.peers)
+		r = d.getRoster().copyHandles()
 	}
-	var epochs []*Epoch
-	for _, epoch := range chain.ListEpochs() {
-		if hasPreviousMembers(epoch) {
-			epochs = append(epochs, epochs[len(epochs)-1].newSuccessor(epoch))
-		} else {
-			epochs = append(epochs, bound.bindEpoch(epoch))
-		}
-	}
-	bound.epochs.Store(&epochs)
-	isListed := make([]bool, len(bound.members))
-	for _, epoch := range epochs {
-		if epoch.Base != epoch {
-			continue
-		}
-		for _, peer := range epoch.peers {
-			if isListed[peer] {
-				continue
-			}
-			if isListed[peer] = true; bound.IsProducer(peer) {
-				bound.producers = append(bound.producers, peer)
-			} else {
-				bound.hosts = append(bound.hosts, peer)
-			}
-		}
-	}
+	r.addEpochs(chain.ListEpochs())
+	bound := &Directory{chain: chain}
+	bound.current.Store(r)
 	return bound
 }
 
-func (d *Directory) bindEpoch(epoch *protocol.Epoch) *Epoch {
-	var peers []wire.Peer
-	for _, member := range listMembers(epoch.Producers, epoch.Hosts) {
-		peer, exists := d.peers[member.Key]
-		if !exists {
-			peer = wire.Peer(len(d.members))
-			d.peers[member.Key], d.members = peer, append(d.members, member)
-		}
-		d.members[peer], peers = member, append(peers, peer)
+// getRoster returns the roster with every epoch that the chain has now.
+func (d *Directory) getRoster() *roster {
+	if r := d.current.Load(); d.chain == nil || len(r.epochs) == len(d.chain.ListEpochs()) {
+		return r
 	}
-	return newEpoch(epoch, peers, len(d.members))
+	return d.updateRoster(func(*roster) {})
 }
 
-// hasPreviousMembers reports whether epoch has the pool, the producers and the parameters of the one before it.
-// Epoch 1 repeats those of the genesis.
-func hasPreviousMembers(epoch *protocol.Epoch) bool {
-	record := epoch.Record
-	return record != nil && len(record.Removed)+len(record.Added) == 0 && (record.Configuration == nil || record.Index == 1)
+// updateRoster publishes a copy of the roster with the changes of edit and the chain's new epochs.
+func (d *Directory) updateRoster(edit func(*roster)) *roster {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	previous := d.current.Load()
+	r := previous.copyHandles()
+	r.epochs, r.revision = previous.epochs, previous.revision+1
+	edit(r)
+	r.addEpochs(d.chain.ListEpochs())
+	d.current.Store(r)
+	return r
 }
 
-// resolveEpoch returns an epoch of the chain with its handles. An epoch that the chain has gained since Bind must have
-// the members of the previous one, which package epochs checks before it adds one.
-func (d *Directory) resolveEpoch(epoch *protocol.Epoch) *Epoch {
-	if epochs := *d.epochs.Load(); epoch.Index < uint64(len(epochs)) {
-		return epochs[epoch.Index]
+// AddMember returns the handle of member's key in a bound directory, and assigns one if needed. That does not admit the node.
+func (d *Directory) AddMember(member Member) wire.Peer {
+	if peer, exists := d.FindPeer(member.Key); exists {
+		return peer
 	}
-	d.extendMutex.Lock()
-	defer d.extendMutex.Unlock()
-	epochs := *d.epochs.Load()
-	for _, added := range d.chain.ListEpochs()[len(epochs):] {
-		if !hasPreviousMembers(added) {
-			panic(fmt.Sprintf("epoch %d changes the members of a running node", added.Index))
-		}
-		epochs = append(epochs, epochs[len(epochs)-1].newSuccessor(added))
-	}
-	d.epochs.Store(&epochs)
-	return epochs[epoch.Index]
+	return d.updateRoster(func(r *roster) { r.putMember(member) }).peers[member.Key]
 }
 
-// CountMembers returns the upper bound of the handles.
-func (d *Directory) CountMembers() int { return len(d.members) }
+// GetRevision returns a value that increases with each change of the directory.
+func (d *Directory) GetRevision() uint64 { return d.getRoster().revision }
+
+// CanChange reports whether the chain has epochs of version 3, so that other nodes may know members that this one lacks.
+func (d *Directory) CanChange() bool {
+	return d.chain != nil && d.chain.GetLatestEpoch().Record != nil
+}
+
+// CountMembers returns the upper bound of the handles so far.
+func (d *Directory) CountMembers() int { return len(d.getRoster().members) }
 
 // FindPeer returns the handle of the node with key.
 func (d *Directory) FindPeer(key protocol.PublicKey) (peer wire.Peer, exists bool) {
-	peer, exists = d.peers[key]
+	peer, exists = d.getRoster().peers[key]
 	return peer, exists
 }
 
 // GetMember returns the node with the handle peer, as the last epoch that has it describes it.
-func (d *Directory) GetMember(peer wire.Peer) Member { return d.members[peer] }
+func (d *Directory) GetMember(peer wire.Peer) Member { return d.getRoster().members[peer] }
 
 // IsProducer reports whether peer has RoleProducer. It suits budgets and routing; what a signature or an answer
-// counts for is a question for an Epoch. peer may be a handle outside the directory, such as a gateway's.
+// counts for is a question for an Epoch. peer may be a handle outside the directory.
 func (d *Directory) IsProducer(peer wire.Peer) bool {
-	return uint(peer) < uint(len(d.members)) && d.members[peer].Role == RoleProducer
+	members := d.getRoster().members
+	return uint(peer) < uint(len(members)) && members[peer].Role == RoleProducer
 }
 
-// ListProducers returns the producers of all epochs. The caller must not modify the result.
-func (d *Directory) ListProducers() []wire.Peer { return slices.Clip(d.producers) }
+// IsAdmitted reports whether peer may connect: it is a member of one of the last admittedEpochCount epochs, or has a waiting bond there.
+func (d *Directory) IsAdmitted(peer wire.Peer) bool { return d.getRoster().isAdmitted(peer) }
 
-// ListHosts returns the hosts of all epochs. The caller must not modify the result.
-func (d *Directory) ListHosts() []wire.Peer { return slices.Clip(d.hosts) }
+// ListProducers returns the admitted producers. The caller must not modify the result.
+func (d *Directory) ListProducers() []wire.Peer { return slices.Clip(d.getRoster().producers) }
+
+// ListHosts returns the admitted hosts. The caller must not modify the result.
+func (d *Directory) ListHosts() []wire.Peer { return slices.Clip(d.getRoster().hosts) }
+
+// GetNodeID returns the number by which messages name peer. Every admitted node has one.
+func (d *Directory) GetNodeID(peer wire.Peer) (id uint32, exists bool) {
+	return d.getRoster().getNodeID(peer)
+}
+
+// FindNode returns the admitted node with id. A host has one ID for each of its bonds, and no ID ever names another node.
+func (d *Directory) FindNode(id uint32) (peer wire.Peer, exists bool) {
+	r := d.getRoster()
+	if founders := r.epochs[0].peers; int64(id) < int64(len(founders)) {
+		return founders[id], r.isAdmitted(founders[id])
+	}
+	peer, exists = r.joinedPeers[id]
+	return peer, exists
+}
+
+// resolveEpoch returns an epoch of the chain with its handles.
+func (d *Directory) resolveEpoch(epoch *protocol.Epoch) *Epoch {
+	return d.getRoster().epochs[epoch.Index]
+}
 
 // GetEpoch returns the epoch of the block with number.
 func (d *Directory) GetEpoch(number uint64) *Epoch { return d.resolveEpoch(d.chain.GetEpoch(number)) }
@@ -193,7 +194,7 @@ func (d *Directory) GetListEpoch(slot uint64) *Epoch {
 }
 
 // GetGenesisEpoch returns the first epoch.
-func (d *Directory) GetGenesisEpoch() *Epoch { return (*d.epochs.Load())[0] }
+func (d *Directory) GetGenesisEpoch() *Epoch { return d.current.Load().epochs[0] }
 
 // GetLatestEpoch returns the last known epoch, which may not have begun.
 func (d *Directory) GetLatestEpoch() *Epoch { return d.resolveEpoch(d.chain.GetLatestEpoch()) }

@@ -18,26 +18,46 @@ type Epoch struct {
 	// Base is the first of the consecutive epochs with this one's members and configuration, which may be this one.
 	// State that depends only on those, such as a tally by host index, stays valid while Base stays.
 	Base *Epoch
+	// PoolNumber is the first number of the consecutive epochs with this pool, and 0 for the genesis pool. Unlike Base, it
+	// is the same on every node, so it names the pool in a message that has host indexes and no block.
+	PoolNumber uint64
 
 	// peers holds ProducerPeers and then HostPeers. positions is its inverse, with -1 for other handles.
 	peers     []wire.Peer
 	positions []int32
 }
 
-func newEpoch(epoch *protocol.Epoch, peers []wire.Peer, handleCount int) *Epoch {
+// newEpoch returns an epoch with its own Base. previous is nil for the genesis.
+func newEpoch(epoch *protocol.Epoch, previous *Epoch, peers []wire.Peer) *Epoch {
 	peers, producerCount := slices.Clip(peers), len(epoch.Producers)
-	e := &Epoch{
-		Epoch: epoch, ProducerPeers: peers[:producerCount:producerCount], HostPeers: peers[producerCount:],
-		peers: peers, positions: slices.Repeat([]int32{-1}, handleCount),
+	e := &Epoch{Epoch: epoch, ProducerPeers: peers[:producerCount:producerCount], HostPeers: peers[producerCount:], PoolNumber: epoch.FirstNumber, peers: peers}
+	if e.Base = e; hasPreviousPool(epoch) {
+		e.PoolNumber = previous.PoolNumber
 	}
-	e.Base = e
+	if previous != nil && slices.Equal(peers, previous.peers) {
+		e.positions = previous.positions
+		return e
+	}
 	for position, peer := range peers {
+		for len(e.positions) <= int(peer) {
+			e.positions = append(e.positions, -1)
+		}
 		if e.positions[peer] >= 0 {
 			panic(fmt.Sprintf("members %d and %d of epoch %d have the same node key", e.positions[peer], position, epoch.Index))
 		}
 		e.positions[peer] = int32(position)
 	}
 	return e
+}
+
+func hasPreviousPool(epoch *protocol.Epoch) bool {
+	return epoch.Record != nil && len(epoch.Record.Removed)+len(epoch.Record.Added) == 0
+}
+
+// hasPreviousMembers reports whether epoch has the pool, the producers and the parameters of the one before it.
+// Epoch 1 repeats those of the genesis.
+func hasPreviousMembers(epoch *protocol.Epoch) bool {
+	return hasPreviousPool(epoch) && (epoch.Record.Configuration == nil || epoch.Index == 1)
 }
 
 // newSuccessor returns the next epoch, which has the members of e.
@@ -98,3 +118,31 @@ func (e *Epoch) SumStake(isIncluded func(wire.Peer) bool) (stake int) {
 
 // FindCheckerPeer returns the host that runs checker, which must be below CheckerCount.
 func (e *Epoch) FindCheckerPeer(checker uint32) wire.Peer { return e.HostPeers[e.FindHost(checker)] }
+
+// ListCheckers returns the ascending pool indexes that peer runs, which are none unless it is a host.
+func (e *Epoch) ListCheckers(peer wire.Peer) []uint32 {
+	if host := e.GetHostIndex(peer); host >= 0 {
+		return e.AppendCheckers(nil, host)
+	}
+	return nil
+}
+
+// MapHostIndexes returns, for each host of e, its index in previous or -1.
+func (e *Epoch) MapHostIndexes(previous *Epoch) []int {
+	indexes := make([]int, len(e.HostPeers))
+	for host, peer := range e.HostPeers {
+		indexes[host] = previous.GetHostIndex(peer)
+	}
+	return indexes
+}
+
+// Reindex returns the element of values for each result of MapHostIndexes, and initial for a new host.
+func Reindex[T any](values []T, previousIndexes []int, initial T) []T {
+	result := slices.Repeat([]T{initial}, len(previousIndexes))
+	for index, previous := range previousIndexes {
+		if previous >= 0 {
+			result[index] = values[previous]
+		}
+	}
+	return result
+}

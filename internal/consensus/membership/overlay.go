@@ -1,10 +1,12 @@
 package membership
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -18,94 +20,172 @@ const (
 	ProducerUplinkCount = 2
 )
 
-// If the address book pins no host, the hosts form defaultPinnedCount classes by their genesis position, and one mesh
+// If the address book pins no host, the hosts form defaultPinnedCount classes by their node ID, and one mesh
 // host of each is pinned. With 30% dishonest, all are in 1 network of 120.
 const defaultPinnedCount = 4
 
 // Overlay divides the hosts into mesh hosts, which connect to each other and to every producer, and leaves, which
-// connect only to their uplinks. Every node computes it from its address book. A nil Overlay has no leaves.
-// It is safe for concurrent use.
+// connect only to their uplinks. Every node computes it from its address book and the admitted nodes, so it follows the
+// directory. A nil Overlay has no leaves. It is safe for concurrent use.
 type Overlay struct {
-	// isLeaf, seeds and uplinks are indexed by peer. An element of uplinks is computed at its first use.
-	// A default pinned host has the seed of its class, so its successor gets exactly its leaves.
-	isLeaf  []bool
-	seeds   []uint64
-	uplinks []atomic.Pointer[[UplinkCount]wire.Peer]
+	directory        *Directory
+	hasAddress       func(wire.Peer) bool
+	configuredPinned []wire.Peer
+	current          atomic.Pointer[layout]
+	// writeMutex serializes the writers of current.
+	writeMutex sync.Mutex
+}
+
+// layout is one state of an Overlay. Only uplinks changes once it is published.
+type layout struct {
+	roster   *roster
+	revision uint64
+	// isLeaf and seeds are indexed by peer. A default pinned host has the seed of its class, so its successor gets exactly its leaves.
+	isLeaf    []bool
+	seeds     []uint64
+	hasLeaves bool
+	// uplinks is filled on demand, and shared by consecutive layouts with the same mesh.
+	uplinks *wire.PeerTable[atomic.Pointer[[UplinkCount]wire.Peer]]
 
 	producers, unpinnedHosts, pinnedHosts []wire.Peer
 }
 
 // NewOverlay makes a leaf of each host without an address. It ignores the elements of pinnedHosts that are not mesh hosts.
-// It returns nil if there is no leaf, or no node with an address.
+// It returns nil if no node has an address, or if no host is a leaf and none can join. hasAddress must be safe for concurrent use.
 func (d *Directory) NewOverlay(hasAddress func(wire.Peer) bool, pinnedHosts []wire.Peer) *Overlay {
-	chain, members := d.chain, d.members
-	o := &Overlay{isLeaf: make([]bool, len(members)), seeds: make([]uint64, len(members)), uplinks: make([]atomic.Pointer[[UplinkCount]wire.Peer], len(members))}
-	for _, peer := range slices.Concat(d.producers, d.hosts) {
-		member := members[peer]
-		o.seeds[peer] = computeSeed(chain, member.Key[:])
-		switch {
-		case !hasAddress(peer):
-			o.isLeaf[peer] = member.Role == RoleHost
-		case member.Role == RoleProducer:
-			o.producers = append(o.producers, peer)
-		case slices.Contains(pinnedHosts, peer):
-			o.pinnedHosts = append(o.pinnedHosts, peer)
-		default:
-			o.unpinnedHosts = append(o.unpinnedHosts, peer)
-		}
-	}
-	if !slices.Contains(o.isLeaf, true) || len(o.producers)+len(o.unpinnedHosts)+len(o.pinnedHosts) == 0 {
+	o := &Overlay{directory: d, hasAddress: hasAddress, configuredPinned: pinnedHosts}
+	if l := o.updateLayout(true); !l.hasLeaves && !d.CanChange() || len(l.producers)+len(l.unpinnedHosts)+len(l.pinnedHosts) == 0 {
 		return nil
-	}
-	if len(o.pinnedHosts) == 0 {
-		o.pinDefaultHosts(d)
 	}
 	return o
 }
 
-func (o *Overlay) pinDefaultHosts(d *Directory) {
-	var classes [defaultPinnedCount][]wire.Peer
-	for index, host := range d.hosts {
-		if !o.isLeaf[host] {
-			classes[index%defaultPinnedCount] = append(classes[index%defaultPinnedCount], host)
+// Refresh applies a change in the results of hasAddress.
+func (o *Overlay) Refresh() { o.updateLayout(true) }
+
+func (o *Overlay) getLayout() *layout {
+	if l := o.current.Load(); l.roster == o.directory.getRoster() {
+		return l
+	}
+	return o.updateLayout(false)
+}
+
+func (o *Overlay) updateLayout(isForced bool) *layout {
+	o.writeMutex.Lock()
+	defer o.writeMutex.Unlock()
+	previous, r := o.current.Load(), o.directory.getRoster()
+	if !isForced && previous.roster == r {
+		return previous
+	}
+	l := o.computeLayout(r)
+	if previous != nil {
+		l.revision = previous.revision + 1
+		if slices.Equal(l.producers, previous.producers) && slices.Equal(l.unpinnedHosts, previous.unpinnedHosts) && slices.Equal(l.pinnedHosts, previous.pinnedHosts) {
+			l.uplinks = previous.uplinks
 		}
+	}
+	o.current.Store(l)
+	return l
+}
+
+func (o *Overlay) computeLayout(r *roster) *layout {
+	chain := o.directory.chain
+	l := &layout{
+		roster: r, isLeaf: make([]bool, len(r.members)), seeds: make([]uint64, len(r.members)),
+		uplinks: &wire.PeerTable[atomic.Pointer[[UplinkCount]wire.Peer]]{},
+	}
+	for peer, member := range r.members {
+		l.isLeaf[peer], l.seeds[peer] = member.Role == RoleHost && !o.hasAddress(wire.Peer(peer)), computeSeed(chain, member.Key[:])
+	}
+	for _, peer := range slices.Concat(r.producers, r.hosts) {
+		switch {
+		case !o.hasAddress(peer):
+			l.hasLeaves = l.hasLeaves || l.isLeaf[peer]
+		case r.members[peer].Role == RoleProducer:
+			l.producers = append(l.producers, peer)
+		case slices.Contains(o.configuredPinned, peer):
+			l.pinnedHosts = append(l.pinnedHosts, peer)
+		default:
+			l.unpinnedHosts = append(l.unpinnedHosts, peer)
+		}
+	}
+	// The order of admission depends on the states that a node has stored.
+	for _, peers := range [][]wire.Peer{l.producers, l.unpinnedHosts, l.pinnedHosts} {
+		slices.SortFunc(peers, func(left, right wire.Peer) int { return cmp.Compare(l.getNodeID(left), l.getNodeID(right)) })
+	}
+	if len(l.pinnedHosts) == 0 {
+		l.pinDefaultHosts(chain)
+	}
+	return l
+}
+
+func (l *layout) getNodeID(admitted wire.Peer) uint32 {
+	id, _ := l.roster.getNodeID(admitted)
+	return id
+}
+
+func (l *layout) pinDefaultHosts(chain *protocol.Chain) {
+	var classes [defaultPinnedCount][]wire.Peer
+	genesis := l.roster.epochs[0]
+	for _, host := range l.unpinnedHosts {
+		class := (l.getNodeID(host) - uint32(len(genesis.Producers))) % defaultPinnedCount
+		classes[class] = append(classes[class], host)
 	}
 	for class, hosts := range classes {
 		if len(hosts) > 0 {
-			pinned := o.rankPeers(d.GetGenesisEpoch().ListPeers()[0], hosts)[0]
-			o.pinnedHosts, o.seeds[pinned] = append(o.pinnedHosts, pinned), computeSeed(d.chain, []byte{byte(class)})
+			pinned := l.rankPeers(genesis.peers[0], hosts)[0]
+			l.pinnedHosts, l.seeds[pinned] = append(l.pinnedHosts, pinned), computeSeed(chain, []byte{byte(class)})
 		}
 	}
-	o.unpinnedHosts = slices.DeleteFunc(o.unpinnedHosts, func(host wire.Peer) bool { return slices.Contains(o.pinnedHosts, host) })
+	l.unpinnedHosts = slices.DeleteFunc(l.unpinnedHosts, func(host wire.Peer) bool { return slices.Contains(l.pinnedHosts, host) })
 }
 
-// computeSeed includes the chain ID, which depends on every key, so nobody can choose a key to become the uplink of a given leaf.
+// computeSeed includes the chain ID, which depends on every founder's key, so no founder can choose a key to become the uplink of a given leaf.
 func computeSeed(chain *protocol.Chain, name []byte) uint64 {
 	seed := sha256.Sum256(slices.Concat(name, chain.ID[:]))
 	return binary.BigEndian.Uint64(seed[:])
 }
 
-// IsLeaf reports whether peer is a leaf.
-func (o *Overlay) IsLeaf(peer wire.Peer) bool { return o != nil && o.isLeaf[peer] }
+// GetRevision returns a value that increases with each change of the overlay or its directory.
+func (o *Overlay) GetRevision() uint64 {
+	if o == nil {
+		return 0
+	}
+	return o.getLayout().revision
+}
 
-// ListPinnedHosts returns the pinned mesh hosts. The caller must not modify the result.
+// IsLeaf reports whether peer is a host without an address.
+func (o *Overlay) IsLeaf(peer wire.Peer) bool { return o != nil && o.getLayout().isLeaf[peer] }
+
+// HasLeaves reports whether an admitted host is a leaf.
+func (o *Overlay) HasLeaves() bool { return o != nil && o.getLayout().hasLeaves }
+
+// ListPinnedHosts returns the pinned mesh hosts by node ID. The caller must not modify the result.
 func (o *Overlay) ListPinnedHosts() []wire.Peer {
 	if o == nil {
 		return nil
 	}
-	return o.pinnedHosts
+	return o.getLayout().pinnedHosts
 }
+
+// ListUnpinnedHosts returns the other admitted mesh hosts by node ID. The caller must not modify the result.
+func (o *Overlay) ListUnpinnedHosts() []wire.Peer { return o.getLayout().unpinnedHosts }
 
 // GetUplinks returns the uplinks of leaf, which repeat if the network has fewer than UplinkCount candidates.
 // The caller must not modify the result.
 func (o *Overlay) GetUplinks(leaf wire.Peer) *[UplinkCount]wire.Peer {
-	if uplinks := o.uplinks[leaf].Load(); uplinks != nil {
+	l := o.getLayout()
+	cached := l.uplinks.At(leaf)
+	if uplinks := cached.Load(); uplinks != nil {
 		return uplinks
 	}
-	producers := o.rankPeers(leaf, o.producers)
+	producers := l.rankPeers(leaf, l.producers)
 	split := min(len(producers), ProducerUplinkCount)
-	pinned := o.rankPeers(leaf, o.pinnedHosts)
-	candidates := slices.Concat(producers[:split], o.rankPeers(leaf, o.unpinnedHosts), pinned, producers[split:])
+	pinned := l.rankPeers(leaf, l.pinnedHosts)
+	candidates := slices.Concat(producers[:split], l.rankPeers(leaf, l.unpinnedHosts), pinned, producers[split:])
+	if len(candidates) == 0 { // The address book has no admitted node, so no uplink will connect.
+		candidates = l.roster.producers
+	}
 	uplinks := new([UplinkCount]wire.Peer)
 	for index := range uplinks {
 		uplinks[index] = candidates[index%len(candidates)]
@@ -113,17 +193,17 @@ func (o *Overlay) GetUplinks(leaf wire.Peer) *[UplinkCount]wire.Peer {
 	if len(pinned) > 0 {
 		uplinks[UplinkCount-1] = pinned[0]
 	}
-	o.uplinks[leaf].Store(uplinks)
+	cached.Store(uplinks)
 	return uplinks
 }
 
 // rankPeers returns the UplinkCount candidates with the highest rendezvous hashes for leaf, in descending order.
 // So a change to the address book moves only the connections of the nodes that it adds or removes.
-func (o *Overlay) rankPeers(leaf wire.Peer, candidates []wire.Peer) []wire.Peer {
+func (l *layout) rankPeers(leaf wire.Peer, candidates []wire.Peer) []wire.Peer {
 	var ranked []wire.Peer
 	var scores []uint64
 	for _, candidate := range candidates {
-		score, index := rand.NewPCG(o.seeds[leaf], o.seeds[candidate]).Uint64(), len(scores)
+		score, index := rand.NewPCG(l.seeds[leaf], l.seeds[candidate]).Uint64(), len(scores)
 		for index > 0 && scores[index-1] < score {
 			index--
 		}

@@ -25,22 +25,17 @@ func GetUnixSecond(now time.Time) uint64 { return uint64(now.UnixNano() / int64(
 // Schedule assigns each second its coordinators, each of which may start one round in it. So the rate of rounds
 // depends on neither the count of coordinators nor that of requesters, and no coordinator can use another's share.
 type Schedule struct {
-	seed uint64
-	// positions is the genesis epoch, whose positions every node knows.
-	positions                             *membership.Epoch
-	producers, pinnedHosts, unpinnedHosts []wire.Peer
+	seed      uint64
+	directory *membership.Directory
+	overlay   *membership.Overlay
 }
 
-// NewSchedule returns the schedule that follows from the genesis and the address book. It returns nil without leaves.
+// NewSchedule returns the schedule that follows from the admitted nodes and the address book. It returns nil without leaves.
 func NewSchedule(e *environment.Environment) *Schedule {
 	if e.Overlay == nil {
 		return nil
 	}
-	s := &Schedule{seed: binary.BigEndian.Uint64(e.Chain.ID[:]), positions: e.Directory.GetGenesisEpoch(), producers: e.Directory.ListProducers(), pinnedHosts: e.Overlay.ListPinnedHosts()}
-	s.unpinnedHosts = slices.DeleteFunc(slices.Clone(e.Hosts), func(host wire.Peer) bool {
-		return e.Overlay.IsLeaf(host) || slices.Contains(s.pinnedHosts, host)
-	})
-	return s
+	return &Schedule{seed: binary.BigEndian.Uint64(e.Chain.ID[:]), directory: e.Directory, overlay: e.Overlay}
 }
 
 // ListCoordinators returns the coordinator of each tier in second, and omits a tier without members.
@@ -48,19 +43,21 @@ func NewSchedule(e *environment.Environment) *Schedule {
 // address books that differ in one of n such hosts disagree on only 1 second in n.
 func (s *Schedule) ListCoordinators(unixSecond uint64) []wire.Peer {
 	coordinators := make([]wire.Peer, 0, TierCount)
-	for _, tier := range [][]wire.Peer{s.producers, s.pinnedHosts} {
+	for _, tier := range [][]wire.Peer{s.directory.ListProducers(), s.overlay.ListPinnedHosts()} {
 		if len(tier) > 0 {
 			coordinators = append(coordinators, tier[unixSecond%uint64(len(tier))])
 		}
 	}
-	if len(s.unpinnedHosts) == 0 {
+	unpinnedHosts := s.overlay.ListUnpinnedHosts()
+	if len(unpinnedHosts) == 0 {
 		return coordinators
 	}
 	secondSeed := rand.NewPCG(s.seed, unixSecond).Uint64()
 	computeScore := func(host wire.Peer) uint64 {
-		return rand.NewPCG(secondSeed, uint64(s.positions.GetPosition(host))).Uint64()
+		id, _ := s.directory.GetNodeID(host)
+		return rand.NewPCG(secondSeed, uint64(id)).Uint64()
 	}
-	return append(coordinators, slices.MaxFunc(s.unpinnedHosts, func(left, right wire.Peer) int { return cmp.Compare(computeScore(left), computeScore(right)) }))
+	return append(coordinators, slices.MaxFunc(unpinnedHosts, func(left, right wire.Peer) int { return cmp.Compare(computeScore(left), computeScore(right)) }))
 }
 
 // IsCoordinator reports whether peer may start a round in second.

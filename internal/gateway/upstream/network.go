@@ -42,8 +42,9 @@ func newDownloadScope() *downloadScope {
 // resolvePeer yields the upstreams that receive the messages to peer.
 func (s *Set) resolvePeer(peer wire.Peer) iter.Seq[*Node] {
 	return func(yield func(*Node) bool) {
+		isMember := s.Directory.IsAdmitted(peer)
 		for other, status := range s.ListStatuses {
-			if (other == peer || int(peer) < len(s.members) && status.Name == s.members[peer].Name) && !yield(s.getNode(other)) {
+			if (other == peer || isMember && status.Name == s.Directory.GetMember(peer).Name) && !yield(s.getNode(other)) {
 				return
 			}
 		}

@@ -6,6 +6,7 @@ package upstream
 import (
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"fmt"
 	"log/slog"
 	"math"
@@ -69,15 +70,18 @@ type Options struct {
 
 // Set holds a gateway's upstreams, and implements wire.Network. It is safe for concurrent use.
 //
-// The upstreams have the handles after those of the genesis. A message to a node of the genesis goes to every upstream
+// The upstreams have the handles after those of the genesis. A message to a member goes to every upstream
 // that claims its name.
 type Set struct {
 	Options
+	// Directory has the handles of the chain's members, the upstreams and the gateway.
+	Directory *membership.Directory
+	// firstPeer is the handle of nodes[0].
+	firstPeer wire.Peer
 	// Submissions have their own connections, so that slow ones delay no block.
 	controlPool, submissionPool connectionPool
 
 	nodes   []*Node
-	members []membership.Member
 	handler wire.Handler
 	// hasFetchedBlock is set by ReportFetchedBlock, and cleared by runFeeds.
 	hasFetchedBlock atomic.Bool
@@ -89,7 +93,18 @@ type Set struct {
 
 // NewSet returns a set that connects once Run is called.
 func NewSet(options Options) *Set {
-	s := &Set{Options: options, members: membership.ListGenesisMembers(options.Chain)}
+	members := membership.ListGenesisMembers(options.Chain)
+	s := &Set{Options: options, firstPeer: wire.Peer(len(members))}
+	for range len(options.URLs) + 1 { // Random keys reserve these handles, which later members would otherwise get.
+		var key protocol.PublicKey
+		_, _ = cryptorand.Read(key[:]) // Read never fails.
+		members = append(members, membership.Member{Key: key})
+	}
+	directory, err := membership.NewDirectory(members)
+	if err != nil {
+		panic(err) // A node refuses a genesis that repeats a key.
+	}
+	s.Directory = directory.Bind(options.Chain)
 	sharedCount := cmp.Or(options.SharedSocketCount, math.MaxInt) / 2
 	s.controlPool, s.submissionPool = newConnectionPool(2*len(options.URLs), sharedCount, maxControlConnections), newConnectionPool(0, sharedCount, maxSubmissionConnections)
 	s.download.Store(newDownloadScope())
@@ -97,7 +112,7 @@ func NewSet(options Options) *Set {
 	for index, url := range options.URLs {
 		s.nodes = append(s.nodes, &Node{
 			Endpoint: client.NewEndpoint(url, s.controlPool.httpClient), Submissions: client.NewEndpoint(url, s.submissionPool.httpClient),
-			tieBreaker: rand.Uint32(), peer: wire.Peer(len(s.members) + index), requests: make(chan wire.Message, maxQueuedRequests),
+			tieBreaker: rand.Uint32(), peer: s.firstPeer + wire.Peer(index), requests: make(chan wire.Message, maxQueuedRequests),
 		})
 	}
 	return s
@@ -150,18 +165,20 @@ func (s *Set) pollStatus(ctx context.Context, node *Node) {
 }
 
 // GetSelf returns the gateway's own handle.
-func (s *Set) GetSelf() wire.Peer { return wire.Peer(len(s.members) + len(s.nodes)) }
+func (s *Set) GetSelf() wire.Peer { return s.firstPeer + wire.Peer(len(s.nodes)) }
 
-func (s *Set) getNode(peer wire.Peer) *Node { return s.nodes[int(peer)-len(s.members)] }
+func (s *Set) getNode(peer wire.Peer) *Node { return s.nodes[peer-s.firstPeer] }
 
 // GetName returns the URL of an upstream.
 func (s *Set) GetName(peer wire.Peer) string { return s.getNode(peer).URL }
 
-// GetClaimedMember returns the node of the genesis whose name an upstream claims, or else the upstream itself.
+// GetClaimedMember returns the member whose name an upstream claims, or else the upstream itself.
 func (s *Set) GetClaimedMember(peer wire.Peer) wire.Peer {
 	status := s.getNode(peer).status.Load()
-	if index := slices.IndexFunc(s.members, func(member membership.Member) bool { return status != nil && member.Name == status.Name }); index >= 0 {
-		return wire.Peer(index)
+	for _, member := range slices.Concat(s.Directory.ListProducers(), s.Directory.ListHosts()) {
+		if status != nil && s.Directory.GetMember(member).Name == status.Name {
+			return member
+		}
 	}
 	return peer
 }

@@ -7,7 +7,6 @@ package gossip
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -46,10 +45,8 @@ type Options struct {
 // Gossip is one node's state machine. Its methods must be called on the loop, unless stated.
 type Gossip struct {
 	options Options
-	// members holds the producers and mesh hosts. leaves is empty on a leaf.
-	members, leaves []wire.Peer
-	peers           []peerState
-	pulls           map[wire.RecordKey]*pull
+	peers   wire.PeerTable[peerState]
+	pulls   map[wire.RecordKey]*pull
 	// urgentQueue holds proofs against sealed headers, which finality waits for. backgroundQueue holds the rest.
 	urgentQueue, backgroundQueue verificationQueue
 	// proposalBudgets limits the bytes of proposal fraud proofs that are accepted from peers, by producer index.
@@ -89,21 +86,13 @@ func New(options Options) *Gossip {
 	options.Directory = options.Directory.Bind(options.Chain)
 	g := &Gossip{
 		options:         options,
-		peers:           make([]peerState, max(options.Directory.CountMembers(), int(options.Self)+1)), // A gateway's upstreams precede it.
 		pulls:           map[wire.RecordKey]*pull{},
 		backgroundQueue: verificationQueue{pause: backgroundPause},
 		pushCount:       defaultPushCount,
 		detector:        newDetector(),
 		restoreDeadline: options.Loop.Now().Add(listingTimeout),
 	}
-	for _, peer := range slices.Concat(options.Directory.ListProducers(), options.Directory.ListHosts()) {
-		if !options.Overlay.IsLeaf(peer) {
-			g.members = append(g.members, peer)
-		} else if !options.Overlay.IsLeaf(options.Self) {
-			g.leaves = append(g.leaves, peer)
-		}
-	}
-	for range options.Directory.ListProducers() {
+	for range protocol.MaxProducerCount {
 		g.proposalBudgets = append(g.proposalBudgets, rate.NewLimiter(proposalBytesPerSecond, proposalBurstSize))
 	}
 	return g
@@ -168,7 +157,7 @@ func NewEvidenceMessage(chain *protocol.Chain, evidence *protocol.Evidence) *wir
 }
 
 func (g *Gossip) isMuted(peer wire.Peer) bool {
-	return g.options.Loop.Now().Before(g.peers[peer].mutedUntil)
+	return g.options.Loop.Now().Before(g.peers.At(peer).mutedUntil)
 }
 
 func (g *Gossip) reportStorageError(err error) {

@@ -97,7 +97,7 @@ func TestFalseOffersAndRepeatedRequestsAreBounded(t *testing.T) {
 		t.Errorf("one peer caused %d pulls and %d bytes of uploads", count, sentSize)
 	}
 	c.scheduler.RunFor(2 * pullLifetime)
-	if node := c.nodes[0]; len(node.pulls) > 0 || node.peers[9].offerCount > 0 {
+	if node := c.nodes[0]; len(node.pulls) > 0 || node.peers.At(9).offerCount > 0 {
 		t.Error("unanswered pulls did not expire")
 	}
 }

@@ -35,7 +35,7 @@ func (g *Gossip) startListingIfDue(peer wire.Peer, notice *wire.GossipNotice) {
 	for _, offer := range notice.Offers {
 		counts[offer.Key.Kind]++
 	}
-	state, now := &g.peers[peer], g.options.Loop.Now()
+	state, now := g.peers.At(peer), g.options.Loop.Now()
 	if max(counts[wire.KindSealedFraud], counts[wire.KindProposalFraud]) < recentCount || state.listing != nil || g.listingCount == maxListingCount || now.Before(state.nextListing) {
 		return
 	}
@@ -45,7 +45,7 @@ func (g *Gossip) startListingIfDue(peer wire.Peer, notice *wire.GossipNotice) {
 }
 
 func (g *Gossip) handleProofList(peer wire.Peer, page *wire.ProofList) {
-	if state := &g.peers[peer]; state.listing != nil && state.listing.page == nil && page.After == state.listedSequence && len(page.Offers) <= listingPageSize {
+	if state := g.peers.At(peer); state.listing != nil && state.listing.page == nil && page.After == state.listedSequence && len(page.Offers) <= listingPageSize {
 		state.listing.page, state.listing.missingCount = page, 0
 		g.pullProofsAgainstFinalHeaders(peer, page.Offers)
 		g.advanceListing(peer)
@@ -53,7 +53,7 @@ func (g *Gossip) handleProofList(peer wire.Peer, page *wire.ProofList) {
 }
 
 func (g *Gossip) advanceListing(peer wire.Peer) {
-	state, now := &g.peers[peer], g.options.Loop.Now()
+	state, now := g.peers.At(peer), g.options.Loop.Now()
 	current, isComplete := state.listing, false
 	current.cancelTimer()
 	if page := current.page; page != nil {
@@ -71,7 +71,7 @@ func (g *Gossip) advanceListing(peer wire.Peer) {
 	}
 	if isComplete || !now.Before(current.deadline) || g.isMuted(peer) {
 		// The next listing continues at listedSequence.
-		state.listing, state.nextListing = nil, now.Add(listingIntervalPerPeer*time.Duration(len(g.peers)))
+		state.listing, state.nextListing = nil, now.Add(listingIntervalPerPeer*time.Duration(g.options.Directory.CountMembers()))
 		g.listingCount--
 		return
 	}

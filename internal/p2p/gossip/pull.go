@@ -32,7 +32,7 @@ func (p *pull) findSource(peer wire.Peer) int {
 
 func (g *Gossip) isGossiped(key wire.RecordKey) bool {
 	if key.Kind == wire.KindProposalFraud {
-		return int(key.Signer) < len(g.proposalBudgets)
+		return int(key.Signer) < min(len(g.options.Directory.ListProducers()), len(g.proposalBudgets))
 	}
 	return key.Kind == wire.KindSealedFraud || key.Kind.IsEvidence()
 }
@@ -62,7 +62,7 @@ func (g *Gossip) addOffers(peer wire.Peer, offers []wire.GossipOffer) {
 			limit = maxOffersPerPeer
 		}
 		// Peers with a larger retention keep offering the proofs that this node has deleted.
-		if g.peers[peer].offerCount < limit && g.isAcceptable(offer.Key, int(offer.Size)) &&
+		if g.peers.At(peer).offerCount < limit && g.isAcceptable(offer.Key, int(offer.Size)) &&
 			(!offer.Key.Kind.IsFraudProof() || g.options.Records.IsFraudProofRetained(offer.Key, int(offer.Size))) {
 			g.addSource(offer.Key, source{peer, offer.Size})
 		}
@@ -91,7 +91,7 @@ func (g *Gossip) pullProofsAgainstFinalHeaders(peer wire.Peer, offers []wire.Gos
 		return func() {
 			g.readCount--
 			for _, offer := range offers {
-				if g.peers[peer].offerCount < maxOffersPerPeer && store.IsStorable(offer.Key) {
+				if g.peers.At(peer).offerCount < maxOffersPerPeer && store.IsStorable(offer.Key) {
 					g.addSource(offer.Key, source{peer, offer.Size})
 				}
 			}
@@ -109,7 +109,7 @@ func (g *Gossip) addSource(key wire.RecordKey, added source) {
 		return
 	}
 	current.sources = append(current.sources, added)
-	g.peers[added.peer].offerCount++
+	g.peers.At(added.peer).offerCount++
 	if current.isIdle {
 		current.cancelTimer()
 		g.sendRequests(current)
@@ -144,7 +144,7 @@ func (g *Gossip) endPull(key wire.RecordKey) {
 	if current := g.pulls[key]; current != nil {
 		current.cancelTimer()
 		for _, source := range current.sources {
-			g.peers[source.peer].offerCount--
+			g.peers.At(source.peer).offerCount--
 		}
 		delete(g.pulls, key)
 	}
@@ -152,7 +152,7 @@ func (g *Gossip) endPull(key wire.RecordKey) {
 
 // handleRecord queues a record that is small or was requested.
 func (g *Gossip) handleRecord(peer wire.Peer, record *wire.GossipRecord) {
-	if g.isMuted(peer) || g.peers[peer].jobCount >= maxJobsPerPeer || !g.isAcceptable(record.Key, len(record.Data)) {
+	if g.isMuted(peer) || g.peers.At(peer).jobCount >= maxJobsPerPeer || !g.isAcceptable(record.Key, len(record.Data)) {
 		return
 	}
 	job := &verificationJob{record: record, sender: peer}

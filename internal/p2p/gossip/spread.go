@@ -11,15 +11,30 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
+// listPeers returns the admitted producers and mesh hosts, and unless this node is a leaf, the leaves.
+func (g *Gossip) listPeers() (members, leaves []wire.Peer) {
+	directory, overlay := g.options.Directory, g.options.Overlay
+	isLeaf := overlay.IsLeaf(g.options.Self)
+	for _, peer := range slices.Concat(directory.ListProducers(), directory.ListHosts()) {
+		if !overlay.IsLeaf(peer) {
+			members = append(members, peer)
+		} else if !isLeaf {
+			leaves = append(leaves, peer)
+		}
+	}
+	return members, leaves
+}
+
 // spreadRecord pushes and offers a record that this node has just stored.
 func (g *Gossip) spreadRecord(record *wire.GossipRecord) {
 	g.newestRecord = record
-	peers := g.samplePeers(g.members, g.pushCount+noticeCount)
+	members, leaves := g.listPeers()
+	peers := g.samplePeers(members, g.pushCount+noticeCount)
 	if len(record.Data) <= maxPushSize && record.Key.Kind == wire.KindSealedFraud {
 		g.options.Network.Send(record, peers[:min(g.pushCount, len(peers))]...)
 	}
 	// A leaf has too few links to be found by sampling, so each of its uplinks makes an offer.
-	g.sendOffers(wire.GossipOffer{Key: record.Key, Size: uint32(len(record.Data))}, append(peers, g.samplePeers(g.leaves, len(g.leaves))...))
+	g.sendOffers(wire.GossipOffer{Key: record.Key, Size: uint32(len(record.Data))}, append(peers, g.samplePeers(leaves, len(leaves))...))
 	g.setRepairTimer()
 }
 
@@ -52,7 +67,8 @@ func (g *Gossip) setRepairTimer() {
 	g.isRepairTimerSet = true
 	g.options.Loop.After(repairInterval, func() {
 		g.isRepairTimerSet = false
-		for _, peer := range append(g.samplePeers(g.members, 1), g.samplePeers(g.leaves, noticeCount)...) {
+		members, leaves := g.listPeers()
+		for _, peer := range append(g.samplePeers(members, 1), g.samplePeers(leaves, noticeCount)...) {
 			g.sendRepairNotice(peer)
 		}
 		g.setRepairTimer()
@@ -106,7 +122,7 @@ func AnswerGateway(store *records.Store, message wire.Message) (wire.Message, er
 
 // takeUploadBudget reports whether peer may receive size bytes now.
 func (g *Gossip) takeUploadBudget(peer wire.Peer, size int) bool {
-	state := &g.peers[peer]
+	state := g.peers.At(peer)
 	if state.uploadBudget == nil {
 		state.uploadBudget = rate.NewLimiter(uploadBytesPerSecond, uploadBurstSize)
 	}

@@ -70,7 +70,7 @@ func (g *Gossip) enqueueJob(job *verificationJob) {
 }
 
 func (g *Gossip) countJob(job *verificationJob, delta int) {
-	g.peers[job.sender].jobCount += delta
+	g.peers.At(job.sender).jobCount += delta
 	if job.pull != nil {
 		job.pull.jobCount += delta
 	}
@@ -101,7 +101,7 @@ func (g *Gossip) finishJob(queue *verificationQueue, job *verificationJob, resul
 	// A record of an epoch that this node lacks is offered again, and pulled once the node has caught up.
 	isUndecided := errors.Is(result.invalidErr, protocol.ErrUnknownEpoch)
 	if result.invalidErr != nil && !isUndecided && job.sender != g.options.Self {
-		g.peers[job.sender].mutedUntil = g.options.Loop.Now().Add(muteDuration)
+		g.peers.At(job.sender).mutedUntil = g.options.Loop.Now().Add(muteDuration)
 		g.options.Logger.Warn("peer sent an invalid accusation", "peer", job.sender, "error", result.invalidErr)
 	}
 	g.handleOutcome(job.record, result)

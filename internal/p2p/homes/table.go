@@ -1,6 +1,7 @@
 package homes
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ type Subscription struct {
 	// RoundTrip is the host's unverified measurement for this producer, or 0.
 	RoundTrip time.Duration
 }
+
+// keptEpochCount covers the previous, the current and an announced epoch.
+const keptEpochCount = 3
 
 // Table is a producer's record of the hosts' subscriptions.
 type Table struct {
@@ -30,6 +34,7 @@ func NewTable(directory *membership.Directory, network wire.Network) *Table {
 
 func (t *Table) getSubscriptions(epoch *membership.Epoch) []Subscription {
 	if epoch = epoch.Base; t.subscriptions[epoch] == nil {
+		maps.DeleteFunc(t.subscriptions, func(other *membership.Epoch, _ []Subscription) bool { return t.isObsolete(other) })
 		t.subscriptions[epoch] = make([]Subscription, len(epoch.Hosts))
 		for host := range epoch.Hosts {
 			t.subscriptions[epoch][host].Ranking = NewDefaultRanking(host, len(epoch.Producers))
@@ -41,7 +46,7 @@ func (t *Table) getSubscriptions(epoch *membership.Epoch) []Subscription {
 // HandleProbe records and answers a host's probe. It ignores a malformed one.
 func (t *Table) HandleProbe(sender wire.Peer, probe *wire.HomeProbe) {
 	epoch := t.directory.GetEpoch(probe.Number)
-	if !epoch.IsHost(sender) || !Ranking(probe.Ranking).isPermutation(len(epoch.Producers)) {
+	if !epoch.IsHost(sender) || t.isObsolete(epoch) || !Ranking(probe.Ranking).isPermutation(len(epoch.Producers)) {
 		return
 	}
 	t.getSubscriptions(epoch)[epoch.GetHostIndex(sender)] = Subscription{probe.Ranking, time.Duration(probe.RoundTripUS) * time.Microsecond}
@@ -64,4 +69,13 @@ func (t *Table) ListHosts(epoch *membership.Epoch, producer wire.Peer, count int
 		}
 	}
 	return slices.Concat(byRank...)
+}
+
+// isObsolete reports whether the members of epoch were replaced before the last keptEpochCount epochs.
+func (t *Table) isObsolete(epoch *membership.Epoch) bool {
+	oldest := t.directory.GetLatestEpoch()
+	for range keptEpochCount - 1 {
+		oldest = t.directory.GetEpoch(max(oldest.FirstNumber, 1) - 1)
+	}
+	return epoch.Index < oldest.Base.Index
 }

@@ -31,10 +31,10 @@ type Distributor struct {
 	blocks []*outgoingBlock // In the order of their addition.
 
 	// earlyNotices holds each producer's latest notices for blocks that are not prepared. lateCounts holds the count of
-	// consecutive takeover deadlines that each has missed. They and pullBudgets are indexed by peer.
-	earlyNotices     [][]earlyNotice
-	lateCounts       []int
-	pullBudgets      []*rate.Limiter
+	// consecutive takeover deadlines that each has missed.
+	earlyNotices     map[wire.Peer][]earlyNotice
+	lateCounts       map[wire.Peer]int
+	pullBudgets      map[wire.Peer]*rate.Limiter
 	resentShardCount uint64
 }
 
@@ -43,9 +43,10 @@ type pool struct {
 	*membership.Epoch
 	topology
 	// checkerHosts holds each checker's host. A look-up is several times faster than Epoch.FindHost.
-	checkerHosts []uint32
-	isLeaf       []bool // Indexed by host.
-	allHosts     []int
+	checkerHosts  []uint32
+	isLeaf        []bool // Indexed by host.
+	allHosts      []int
+	meshHostCount int
 	// sourceOrders holds the orders in which producers become the sources of consecutive shards. So a bucket that has few
 	// sources loses only some shards with one of them, which its other relays then supply.
 	sourceOrders []homes.Ranking
@@ -53,12 +54,15 @@ type pool struct {
 
 func newPool(epoch *membership.Epoch, options *Options) *pool {
 	p, overlay := &pool{Epoch: epoch, topology: newTopology(epoch.Epoch)}, options.Overlay
-	if overlay != nil && !overlay.IsLeaf(options.Self) {
+	if overlay.HasLeaves() && !overlay.IsLeaf(options.Self) {
 		p.topology = newMeshTopology(epoch, overlay)
 	}
 	for index, host := range epoch.Hosts {
 		p.checkerHosts = append(p.checkerHosts, slices.Repeat([]uint32{uint32(index)}, int(host.CheckerCount))...)
 		p.isLeaf, p.allHosts = append(p.isLeaf, overlay.IsLeaf(epoch.HostPeers[index])), append(p.allHosts, index)
+		if !p.isLeaf[index] {
+			p.meshHostCount++
+		}
 	}
 	for seed := range ordersPerProducer * len(epoch.Producers) {
 		p.sourceOrders = append(p.sourceOrders, homes.NewDefaultRanking(seed, len(epoch.Producers)))
@@ -117,17 +121,7 @@ type source struct {
 func NewDistributor(options Options, settings Settings, isResponsive func(wire.Peer) bool) *Distributor {
 	options.Directory = options.Directory.Bind(options.Chain)
 	d := &Distributor{Options: options, homes: homes.NewTable(options.Directory, options.Network), settings: settings, isResponsive: isResponsive}
-	d.earlyNotices, d.lateCounts = make([][]earlyNotice, d.Directory.CountMembers()), make([]int, d.Directory.CountMembers())
-	// A mesh host also pulls for its leaves.
-	hosts := d.Directory.ListHosts()
-	meshHostCount := max(len(slices.DeleteFunc(slices.Clone(hosts), d.Overlay.IsLeaf)), 1)
-	for peer := range wire.Peer(d.Directory.CountMembers()) {
-		if d.Overlay.IsLeaf(peer) {
-			d.pullBudgets = append(d.pullBudgets, newPullBudget(len(hosts)))
-		} else {
-			d.pullBudgets = append(d.pullBudgets, newPullBudget(meshHostCount))
-		}
-	}
+	d.earlyNotices, d.lateCounts, d.pullBudgets = map[wire.Peer][]earlyNotice{}, map[wire.Peer]int{}, map[wire.Peer]*rate.Limiter{}
 	return d
 }
 
@@ -145,6 +139,7 @@ func (d *Distributor) Prepare(header, parent *protocol.Header, buckets []protoco
 	}
 	if epoch := d.Directory.GetEpoch(header.Number); d.pool == nil || d.pool.Epoch != epoch {
 		d.pool = newPool(epoch, &d.Options)
+		clear(d.pullBudgets)
 	}
 	block := &outgoingBlock{
 		pool: d.pool, hash: hash, height: header.Height,

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -63,7 +64,7 @@ func TestTakeoverCoversBackupsWithoutDuplicatesAndEndsOnRecovery(t *testing.T) {
 			cluster.requireProducerRatio(1.5)
 		}
 	}
-	if counts := cluster.distributors[0].lateCounts; slices.Max(counts) > 0 {
+	if counts := cluster.distributors[0].lateCounts; slices.Max(slices.Collect(maps.Values(counts))) > 0 {
 		t.Errorf("lateCounts = %v, expected zeros", counts)
 	}
 }

@@ -19,7 +19,7 @@ type Receiver struct {
 	blocks     []*incomingBlock // In the order of their addition.
 	early      map[protocol.Hash]*earlyMessages
 	// heldSizes holds the memory that each sender's early messages occupy.
-	heldSizes []int
+	heldSizes map[wire.Peer]int
 	history   latencyHistory
 }
 
@@ -67,7 +67,7 @@ func NewReceiver(options Options) *Receiver {
 	options.Directory = options.Directory.Bind(options.Chain)
 	return &Receiver{
 		Options: options, early: map[protocol.Hash]*earlyMessages{},
-		heldSizes: make([]int, options.Directory.CountMembers()),
+		heldSizes: map[wire.Peer]int{},
 		Homes: homes.NewSelector(homes.Options{
 			Directory: options.Directory, Self: options.Self, Loop: options.Loop, Network: options.Network, Random: options.Random,
 			IsLeaf: options.Overlay.IsLeaf(options.Self),

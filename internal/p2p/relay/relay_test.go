@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -35,7 +36,7 @@ func (c *testCluster) requireHostRatio(limit float64) {
 func (c *testCluster) requireNoHeldShards() {
 	c.t.Helper()
 	for host, receiver := range c.receivers {
-		if len(receiver.early) > 0 || slices.Max(receiver.heldSizes) != 0 || slices.Min(receiver.heldSizes) != 0 {
+		if len(receiver.early) > 0 || slices.ContainsFunc(slices.Collect(maps.Values(receiver.heldSizes)), func(size int) bool { return size != 0 }) {
 			c.t.Fatalf("host %d has %d early blocks and held sizes %v", host, len(receiver.early), receiver.heldSizes)
 		}
 	}

@@ -21,20 +21,20 @@ func newPullBudget(hostCount int) *rate.Limiter {
 }
 
 // chargePull reports whether host is free of debt, and charges size to it if so.
-func (d *Distributor) chargePull(host wire.Peer, size int) bool {
-	now, budget := d.Loop.Now(), d.pullBudgets[host]
+func (d *Distributor) chargePull(block *outgoingBlock, host wire.Peer, size int) bool {
+	now, budget := d.Loop.Now(), d.getPullBudget(block, host)
 	return budget.TokensAt(now) >= maxPullDebt && budget.AllowN(now, size)
 }
 
 func (d *Distributor) handlePull(block *outgoingBlock, requester wire.Peer, pull *wire.ShardPull) {
 	answer := wire.Shards{HeaderHash: block.hash, IsRepair: true}
-	if len(pull.Buckets) == 0 && d.chargePull(requester, shardOverhead+descriptorCost*len(block.manifest.Descriptors)) {
+	if len(pull.Buckets) == 0 && d.chargePull(block, requester, shardOverhead+descriptorCost*len(block.manifest.Descriptors)) {
 		answer.Manifest = block.manifest
 	}
 	var shards []wire.Shard
 	for index := range pull.Buckets {
 		requested, size := block.listShards(&pull.Buckets[index])
-		if !d.chargePull(requester, size) {
+		if !d.chargePull(block, requester, size) {
 			break
 		}
 		shards = append(shards, requested...)
@@ -58,4 +58,16 @@ func (b *outgoingBlock) listShards(request *wire.BucketPull) (shards []wire.Shar
 		}
 	}
 	return shards, size
+}
+
+// getPullBudget gives a mesh host a larger share, because it also pulls for its leaves.
+func (d *Distributor) getPullBudget(block *outgoingBlock, host wire.Peer) *rate.Limiter {
+	if d.pullBudgets[host] == nil {
+		hostCount := max(block.meshHostCount, 1)
+		if d.Overlay.IsLeaf(host) {
+			hostCount = len(block.Hosts)
+		}
+		d.pullBudgets[host] = newPullBudget(hostCount)
+	}
+	return d.pullBudgets[host]
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
@@ -11,10 +12,13 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+// maxRecipientCount exceeds the nodes of every genesis and bond table.
+const maxRecipientCount = 1 << 20
+
 func (r *Router) signEnvelope(message wire.Message, recipients []wire.Peer) *wire.Envelope {
 	envelope := &wire.Envelope{
-		Origin: r.getPosition(r.options.Self), Sequence: r.sequence.Add(1), IsMulticast: len(recipients) > 1,
-		Payload: wire.Encode(message), Recipients: []uint32{r.getPosition(recipients[0])},
+		Origin: r.getNodeID(r.options.Self), Sequence: r.sequence.Add(1), IsMulticast: len(recipients) > 1,
+		Payload: wire.Encode(message), Recipients: []uint32{r.getNodeID(recipients[0])},
 	}
 	envelope.Signature = r.options.Key.Sign(buildSignedMessage(r.options.Chain, envelope.Origin, envelope.Recipients[0], extractSignedFields(envelope)))
 	return envelope
@@ -43,11 +47,14 @@ func (r *Router) verifySignature(origin wire.Peer, message []byte, signature pro
 
 // checkFields checks all but the signature and the payload.
 func (r *Router) checkFields(envelope *wire.Envelope) error {
-	nodeCount, recipientCount := len(r.positions.ListPeers()), len(envelope.Recipients)
-	if recipientCount == 0 || recipientCount > nodeCount || recipientCount > 1 && !envelope.IsMulticast {
+	nodeCount, recipientCount := len(r.options.Directory.GetGenesisEpoch().ListPeers()), len(envelope.Recipients)
+	if r.options.Directory.CanChange() { // The sender may know nodes that this one lacks.
+		nodeCount = math.MaxInt
+	}
+	if recipientCount == 0 || recipientCount > min(nodeCount, maxRecipientCount) || recipientCount > 1 && !envelope.IsMulticast {
 		return fmt.Errorf("%w: envelope with is_multicast=%t has %d recipients", protocol.ErrInvalid, envelope.IsMulticast, recipientCount)
 	}
-	if highest := max(envelope.Origin, slices.Max(envelope.Recipients)); highest >= uint32(nodeCount) {
+	if highest := max(envelope.Origin, slices.Max(envelope.Recipients)); int(highest) >= nodeCount {
 		return fmt.Errorf("%w: envelope names node %d of %d", protocol.ErrInvalid, highest, nodeCount)
 	}
 	if envelope.UplinkIndex >= membership.UplinkCount {

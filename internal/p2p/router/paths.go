@@ -29,11 +29,11 @@ type hopPlan struct {
 
 func newHopPlan() *hopPlan { return &hopPlan{recipients: map[hop][]uint32{}} }
 
-func (p *hopPlan) addRecipient(next hop, position uint32) {
+func (p *hopPlan) addRecipient(next hop, id uint32) {
 	if p.recipients[next] == nil {
 		p.hops = append(p.hops, next)
 	}
-	p.recipients[next] = append(p.recipients[next], position)
+	p.recipients[next] = append(p.recipients[next], id)
 }
 
 // chooseUplinkIndexes returns one index for each path of a message. Bucket data takes one path, because a leaf
@@ -81,7 +81,7 @@ func (r *Router) planFirstHops(envelope *wire.Envelope, priority wire.Priority, 
 			}
 			if exists && !slices.Contains(used, pathKey) {
 				used = append(used, pathKey)
-				plan.addRecipient(hop{uplink, index}, r.getPosition(recipient))
+				plan.addRecipient(hop{uplink, index}, r.getNodeID(recipient))
 			}
 		}
 	}
@@ -89,22 +89,26 @@ func (r *Router) planFirstHops(envelope *wire.Envelope, priority wire.Priority, 
 }
 
 // planNextHops omits this node. Only a path's first hop may pass an envelope to another uplink, so there are no cycles.
-func (r *Router) planNextHops(envelope *wire.Envelope, priority wire.Priority, isFirstHop bool) *hopPlan {
+func (r *Router) planNextHops(origin wire.Peer, envelope *wire.Envelope, priority wire.Priority, isFirstHop bool) *hopPlan {
 	plan, index := newHopPlan(), int(envelope.UplinkIndex)
 	// A producer sends only repetitions through a pinned host, so a mesh host that has lost a leaf adds that path.
 	// It omits multicast bucket data, which a running leaf pulls.
-	needsPinnedPath := r.options.Directory.IsProducer(r.getPeer(envelope.Origin)) && index >= firstHostIndex &&
+	needsPinnedPath := r.options.Directory.IsProducer(origin) && index >= firstHostIndex &&
 		(priority == wire.Urgent || !envelope.IsMulticast)
-	for _, position := range envelope.Recipients {
-		if recipient := r.getPeer(position); r.IsConnected(recipient) {
-			plan.addRecipient(hop{recipient, index}, position)
+	for _, id := range envelope.Recipients {
+		recipient, isKnown := r.options.Directory.FindNode(id)
+		if !isKnown {
+			continue
+		}
+		if r.IsConnected(recipient) {
+			plan.addRecipient(hop{recipient, index}, id)
 		} else if isFirstHop && r.isLeaf(recipient) {
 			uplink, exists := r.findUplink(recipient, index)
 			if exists {
-				plan.addRecipient(hop{uplink, index}, position)
+				plan.addRecipient(hop{uplink, index}, id)
 			}
 			if pinned := r.options.Overlay.GetUplinks(recipient)[pinnedIndex]; needsPinnedPath && pinned != uplink && r.IsConnected(pinned) {
-				plan.addRecipient(hop{pinned, pinnedIndex}, position)
+				plan.addRecipient(hop{pinned, pinnedIndex}, id)
 			}
 		}
 	}

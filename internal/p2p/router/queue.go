@@ -40,17 +40,18 @@ func newEnvelopeQueue(r *Router) *envelopeQueue {
 }
 
 // verifyEnvelope bans the sender of an invalid envelope, since honest nodes forward only verified ones.
-func (q *envelopeQueue) verifyEnvelope(sender wire.Peer, envelope *wire.Envelope, onValid func(signed *wire.SequenceNotice)) {
+func (q *envelopeQueue) verifyEnvelope(sender wire.Peer, envelope *wire.Envelope, onValid func(origin wire.Peer, signed *wire.SequenceNotice)) {
 	if err := q.router.checkFields(envelope); err != nil {
 		q.checks.Ban(sender, err)
 	}
-	if q.checks.IsBanned(sender) {
+	origin, isKnown := q.router.options.Directory.FindNode(envelope.Origin)
+	if !isKnown || q.checks.IsBanned(sender) {
 		return
 	}
 	if q.backlogs[sender] == nil {
 		q.backlogs[sender] = &backlog{}
 	}
-	link, origin, originLimit := q.backlogs[sender], q.router.getPeer(envelope.Origin), maxHostBacklog
+	link, originLimit := q.backlogs[sender], maxHostBacklog
 	if q.router.options.Directory.IsProducer(origin) {
 		originLimit = maxProducerBacklog
 	}
@@ -61,12 +62,12 @@ func (q *envelopeQueue) verifyEnvelope(sender wire.Peer, envelope *wire.Envelope
 	message := buildSignedMessage(q.router.options.Chain, envelope.Origin, envelope.Recipients[0], signed)
 	key := sha256.Sum256(slices.Concat(message, signed.Signature[:]))
 	if q.checks.IsValid(key) {
-		onValid(signed)
+		onValid(origin, signed)
 		return
 	}
 	link.AddValue(origin, originLimit, func() {
 		q.checks.Verify(sender, key, func() error { return q.router.verifySignature(origin, message, signed.Signature) }, func() {
-			onValid(signed)
+			onValid(origin, signed)
 			q.startChecks(sender)
 		})
 	}, len(envelope.Payload)+4*len(envelope.Recipients)+envelopeOverhead, maxLinkBacklog)

@@ -41,22 +41,28 @@ func (r *receiver) HandleMessage(sender wire.Peer, message wire.Message) {
 }
 
 func (r *receiver) handleEnvelope(sender wire.Peer, envelope *wire.Envelope, priority wire.Priority) {
-	if r.isLeaf(sender) && r.getPosition(sender) != envelope.Origin {
+	if r.isLeaf(sender) && !r.isNodeID(envelope.Origin, sender) {
 		return
 	}
-	r.queues[priority].verifyEnvelope(sender, envelope, func(signed *wire.SequenceNotice) {
-		self, origin := r.options.Self, r.getPeer(envelope.Origin)
+	r.queues[priority].verifyEnvelope(sender, envelope, func(origin wire.Peer, signed *wire.SequenceNotice) {
+		self := r.options.Self
 		source, now := flow{sender, origin}, r.options.Loop.Now()
 		if !r.isLeaf(self) {
-			plan := r.planNextHops(envelope, priority, sender == origin)
+			plan := r.planNextHops(origin, envelope, priority, sender == origin)
 			if len(plan.hops) > 0 && r.chargeForwarding(source, len(plan.hops)*(len(envelope.Payload)+envelopeOverhead), now) {
 				r.sendCopies(envelope, priority, plan)
 			}
 		}
-		if origin != self && slices.Contains(envelope.Recipients, r.getPosition(self)) && r.replays.acceptSequence(source, signed, now) {
+		isRecipient := slices.ContainsFunc(envelope.Recipients, func(id uint32) bool { return r.isNodeID(id, self) })
+		if origin != self && isRecipient && r.replays.acceptSequence(source, signed, now) {
 			r.deliverPayload(origin, envelope)
 		}
 	})
+}
+
+func (r *receiver) isNodeID(id uint32, peer wire.Peer) bool {
+	named, exists := r.options.Directory.FindNode(id)
+	return exists && named == peer
 }
 
 func (r *receiver) deliverPayload(origin wire.Peer, envelope *wire.Envelope) {

@@ -9,6 +9,7 @@ package router
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"sync/atomic"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
@@ -39,8 +40,6 @@ type Options struct {
 // Router implements wire.Network.
 type Router struct {
 	options Options
-	// positions is the genesis epoch, by whose positions envelopes name nodes.
-	positions *membership.Epoch
 	// sequence starts at the time in nanoseconds, so that it also increases across restarts. sequence.go covers an earlier clock.
 	sequence    atomic.Uint64
 	repetitions *repetitionDetector
@@ -50,7 +49,7 @@ type Router struct {
 func New(options Options) *Router {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Directory = options.Directory.Bind(options.Chain)
-	r := &Router{options: options, positions: options.Directory.GetGenesisEpoch(), repetitions: newRepetitionDetector()}
+	r := &Router{options: options, repetitions: newRepetitionDetector()}
 	r.sequence.Store(uint64(options.Loop.Now().UnixNano()))
 	return r
 }
@@ -60,10 +59,18 @@ func (r *Router) IsConnected(peer wire.Peer) bool { return r.options.Links.IsCon
 
 func (r *Router) isLeaf(peer wire.Peer) bool { return r.options.Overlay.IsLeaf(peer) }
 
-func (r *Router) getPosition(peer wire.Peer) uint32 { return uint32(r.positions.GetPosition(peer)) }
+// getNodeID returns the ID of a peer for which isRoutable has held, or else one that names no node.
+func (r *Router) getNodeID(peer wire.Peer) uint32 {
+	if id, exists := r.options.Directory.GetNodeID(peer); exists {
+		return id
+	}
+	return math.MaxUint32
+}
 
-// getPeer is the inverse of getPosition, for the positions of an envelope that has passed checkFields.
-func (r *Router) getPeer(position uint32) wire.Peer { return r.positions.ListPeers()[position] }
+// isRoutable reports whether other nodes would accept an envelope from this one to peer.
+func (r *Router) isRoutable(peer wire.Peer) bool {
+	return r.options.Directory.IsAdmitted(r.options.Self) && r.options.Directory.IsAdmitted(peer)
+}
 
 // Send implements wire.Network. A bulk message for several peers is routed even to connected ones, so that its
 // origin uploads it once.
@@ -78,7 +85,7 @@ func (r *Router) Send(message wire.Message, peers ...wire.Peer) {
 		case peer == self:
 		case !r.isLeaf(self) && !r.isLeaf(peer), r.IsConnected(peer) && (priority == wire.Urgent || len(peers) == 1):
 			direct = append(direct, peer)
-		default:
+		case r.isRoutable(peer):
 			routed = append(routed, peer)
 		}
 	}
@@ -101,7 +108,7 @@ func (r *Router) sendDelegated(message wire.Message, peers []wire.Peer) (remaini
 			next.peer = peer
 		}
 		if r.IsConnected(next.peer) {
-			plan.addRecipient(next, r.getPosition(peer))
+			plan.addRecipient(next, r.getNodeID(peer))
 			routed = append(routed, peer)
 		} else {
 			remaining = append(remaining, peer)

@@ -33,7 +33,7 @@ func (r *receiver) handleSequenceNotice(sender wire.Peer, notice *wire.SequenceN
 	}
 	chain, self := r.options.Chain, r.options.Self
 	r.noticeChecks.Verify(sender, verification.Key{}, func() error {
-		return r.verifySignature(self, buildSignedMessage(chain, r.getPosition(self), r.getPosition(sender), notice), notice.Signature)
+		return r.verifySignature(self, buildSignedMessage(chain, r.getNodeID(self), r.getNodeID(sender), notice), notice.Signature)
 	}, func() {
 		if isAhead() {
 			r.sequence.Store(notice.Sequence + sequenceMargin)

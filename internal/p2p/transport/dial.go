@@ -10,14 +10,14 @@ import (
 
 // scheduleDial dials peer after a delay, unless it is connected or a dial is already pending.
 func (m *Mesh) scheduleDial(peer wire.Peer) {
-	link := &m.links[peer]
+	link := m.links.At(peer)
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	if peer == m.self || m.getAddress(peer) == "" || link.isDialing || link.current.Load() != nil {
+	if peer == m.self || m.getAddress(peer) == "" || !m.topology.Load().isDialed(peer) || link.isDialing || link.current.Load() != nil {
 		return
 	}
 	link.isDialing = true
-	time.AfterFunc(m.topology.drawDialDelay(peer, link.failureCount), func() {
+	time.AfterFunc(m.topology.Load().drawDialDelay(peer, link.failureCount), func() {
 		m.startTask(func() { m.dial(peer) })
 	})
 }
@@ -27,7 +27,7 @@ func (m *Mesh) getAddress(peer wire.Peer) string {
 }
 
 func (m *Mesh) dial(peer wire.Peer) {
-	link, address := &m.links[peer], m.getAddress(peer)
+	link, address := m.links.At(peer), m.getAddress(peer)
 	var err error
 	if link.current.Load() == nil {
 		dialer := net.Dialer{Timeout: connectTimeout, Control: allowPortReuse}

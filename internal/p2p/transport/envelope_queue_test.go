@@ -11,8 +11,8 @@ func TestManyOriginsCannotDisplaceEnvelopesOnASlowLink(t *testing.T) {
 	const flooderCount, honest, maxPrecedingSize = 300, 300, 1 << 20
 	// The connection has no writer, so only this test takes its batches.
 	slow := &connection{isWriting: true}
-	network := &Network{mesh: &Mesh{links: make([]link, 1)}}
-	network.mesh.links[0].current.Store(slow)
+	network := &Network{mesh: &Mesh{}}
+	network.mesh.links.At(0).current.Store(slow)
 	sendFlood := func() {
 		for origin := range uint32(flooderCount) {
 			flood := &wire.Envelope{Origin: origin, Payload: make([]byte, 128<<10)}

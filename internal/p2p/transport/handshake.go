@@ -80,7 +80,7 @@ func (m *Mesh) identifyPeer(state tls.ConnectionState) (wire.Peer, error) {
 		return 0, fmt.Errorf("certificate key is %s, expected Ed25519", state.PeerCertificates[0].PublicKeyAlgorithm)
 	}
 	peer, exists := m.config.Directory.FindPeer(protocol.PublicKey(key))
-	if !exists || peer == m.self {
+	if !exists || peer == m.self || !m.config.Directory.IsAdmitted(peer) {
 		return 0, fmt.Errorf("node key %x is not that of another member", []byte(key))
 	}
 	return peer, nil
@@ -128,10 +128,10 @@ func (m *Mesh) authenticate(socket net.Conn, expectedPeer wire.Peer) (*connectio
 	if expectedPeer != anyPeer && peer != expectedPeer {
 		return nil, fmt.Errorf("the address belongs to %s, expected %s", m.getName(peer), m.getName(expectedPeer))
 	}
-	if m.topology.isUnassignedLeaf(peer) && m.unassignedLeafCount.Load() >= maxUnassignedLeafCount {
+	if m.topology.Load().isUnassignedLeaf(peer) && m.unassignedLeafCount.Load() >= maxUnassignedLeafCount {
 		return nil, fmt.Errorf("leaf %s has other uplinks, and %d such leaves are connected", m.getName(peer), maxUnassignedLeafCount)
 	}
-	if err := binary.Write(stream, binary.BigEndian, hello{m.instance, m.topology.class}); err != nil {
+	if err := binary.Write(stream, binary.BigEndian, hello{m.instance, m.topology.Load().class}); err != nil {
 		return nil, err
 	}
 	var received hello
@@ -140,7 +140,7 @@ func (m *Mesh) authenticate(socket net.Conn, expectedPeer wire.Peer) (*connectio
 	}
 	candidate := newConnection(m, peer, batching, stream)
 	candidate.instance = received.Instance
-	candidate.timing = getLinkTiming(max(m.topology.class, received.Class), candidate.isProducer || m.config.Directory.IsProducer(m.self))
+	candidate.timing = getLinkTiming(max(m.topology.Load().class, received.Class), candidate.isProducer || m.config.Directory.IsProducer(m.self))
 	return candidate, nil
 }
 

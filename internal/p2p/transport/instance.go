@@ -35,7 +35,7 @@ func (m *Mesh) verifyProof(proof instanceProof, peer wire.Peer, challenger insta
 // probeOtherInstance reports whether the peer's current connection leads to a live process other than candidate's.
 // A process that does not answer within probeTimeout counts as dead; if it returns, it is the duplicate.
 func (m *Mesh) probeOtherInstance(candidate *connection) (proof instanceProof, isDuplicate bool) {
-	current := m.links[candidate.peer].current.Load()
+	current := m.links.At(candidate.peer).current.Load()
 	if current == nil || current.instance == candidate.instance {
 		return proof, false
 	}

@@ -40,8 +40,8 @@ type Mesh struct {
 	self      wire.Peer
 	instance  instanceID
 	tlsConfig *tls.Config
-	topology  *topology
-	links     []link
+	topology  atomic.Pointer[topology]
+	links     wire.PeerTable[link]
 
 	// Set by Run before it starts any goroutine.
 	handler Handler
@@ -75,7 +75,8 @@ func NewMesh(config Config) (*Mesh, error) {
 	if !exists {
 		return nil, fmt.Errorf("node key %x is not that of a member", key[:])
 	}
-	mesh := &Mesh{config: config, self: self, topology: newTopology(config.Directory, config.Overlay, self), links: make([]link, config.Directory.CountMembers())}
+	mesh := &Mesh{config: config, self: self}
+	mesh.topology.Store(newTopology(config.Directory, config.Overlay, self))
 	mesh.hostWriters.maxWorkerCount = (runtime.GOMAXPROCS(0) + 1) / 2
 	_, _ = rand.Read(mesh.instance[:]) // Read never fails.
 	var err error
@@ -93,8 +94,11 @@ func (m *Mesh) Run(ctx context.Context, handler Handler) error {
 	if m.config.Listener != nil {
 		m.startTask(m.acceptConnections)
 	}
-	for _, peer := range m.topology.dialedPeers {
+	for _, peer := range m.topology.Load().dialedPeers {
 		m.scheduleDial(peer)
+	}
+	if m.config.Overlay != nil {
+		m.startTask(m.followOverlay)
 	}
 	if <-m.ctx.Done(); m.config.Listener != nil {
 		_ = m.config.Listener.Close() // Closing only ends Accept.
@@ -125,7 +129,7 @@ func (m *Mesh) startTask(task func()) bool {
 func (m *Mesh) Send(peer wire.Peer, priority wire.Priority, frame []byte) bool {
 	if len(frame) > MaxFrameSize {
 		m.config.Logger.Error("dropping an oversized frame", "peer", m.getName(peer), "size", len(frame), "limit", MaxFrameSize)
-	} else if current := m.links[peer].current.Load(); current != nil && current.enqueue(priority, frame) {
+	} else if current := m.links.At(peer).current.Load(); current != nil && current.enqueue(priority, frame) {
 		return true
 	}
 	m.droppedFrames.Add(1)
@@ -151,7 +155,7 @@ func (m *Mesh) hasLowerKey(peer wire.Peer) bool {
 // install makes candidate the peer's connection and reports whether it did. Both ends may dial, so the end with the
 // lower key assigns each connection a sequence number, and the other end keeps the connection with the highest.
 func (m *Mesh) install(candidate *connection) bool {
-	link := &m.links[candidate.peer]
+	link := m.links.At(candidate.peer)
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
 	previous := link.latest
@@ -183,7 +187,7 @@ func (m *Mesh) serve(served *connection) {
 	if served.predecessorDone != nil {
 		<-served.predecessorDone
 	}
-	if m.topology.isUnassignedLeaf(served.peer) {
+	if m.topology.Load().isUnassignedLeaf(served.peer) {
 		m.unassignedLeafCount.Add(1)
 		defer m.unassignedLeafCount.Add(-1)
 	}
@@ -191,7 +195,7 @@ func (m *Mesh) serve(served *connection) {
 	m.handler.HandleConnect(served.peer)
 	served.close(served.readFrames())
 
-	link := &m.links[served.peer]
+	link := m.links.At(served.peer)
 	link.mutex.Lock()
 	link.current.CompareAndSwap(served, nil)
 	if time.Since(served.installedAt) > handshakeTimeout {

@@ -274,7 +274,7 @@ func TestTLSReaderCannotWriteToAnEstablishedSocket(t *testing.T) {
 	configs := createConfigs(t, 2)
 	first, second := startNode(t, configs[0]), startNode(t, configs[1])
 	expectConnection(t, first, second)
-	for socket := first.links[1].current.Load().socket; ; { // A concurrent batch accepts the write.
+	for socket := first.links.At(1).current.Load().socket; ; { // A concurrent batch accepts the write.
 		if _, err := socket.Write(nil); errors.Is(err, errUnbatchedWrite) {
 			return
 		} else if !socket.isEstablished {

@@ -35,11 +35,11 @@ func NewNetwork(config Config, loop eventloop.Loop) (*Network, error) {
 // Run calls handler on the loop until ctx is cancelled, flushes the messages sent until then, and returns nil.
 // It returns ErrDuplicateInstance if another process has this node's key, in which case the caller must stop the node.
 func (n *Network) Run(ctx context.Context, handler wire.Handler) error {
-	return n.mesh.Run(ctx, &dispatcher{Network: n, handler: handler, slots: make([]chan struct{}, len(n.mesh.links))})
+	return n.mesh.Run(ctx, &dispatcher{Network: n, handler: handler})
 }
 
 // CountSockets returns the count of file descriptors to reserve for the mesh.
-func (n *Network) CountSockets() int { return n.mesh.topology.countSockets() }
+func (n *Network) CountSockets() int { return n.mesh.topology.Load().countSockets() }
 
 // Send implements wire.Network.
 func (n *Network) Send(message wire.Message, peers ...wire.Peer) {
@@ -51,7 +51,7 @@ func (n *Network) Send(message wire.Message, peers ...wire.Peer) {
 	var frame []byte
 	queuedCount := 0
 	for _, peer := range peers {
-		current := n.mesh.links[peer].current.Load()
+		current := n.mesh.links.At(peer).current.Load()
 		if current == nil {
 			continue
 		}
@@ -74,7 +74,9 @@ func (n *Network) Send(message wire.Message, peers ...wire.Peer) {
 }
 
 // IsConnected implements wire.Network.
-func (n *Network) IsConnected(peer wire.Peer) bool { return n.mesh.links[peer].current.Load() != nil }
+func (n *Network) IsConnected(peer wire.Peer) bool {
+	return n.mesh.links.At(peer).current.Load() != nil
+}
 
 // GetStatistics returns the mesh's counters.
 func (n *Network) GetStatistics() Statistics { return n.mesh.GetStatistics() }
@@ -83,12 +85,12 @@ func (n *Network) GetStatistics() Statistics { return n.mesh.GetStatistics() }
 type dispatcher struct {
 	*Network
 	handler wire.Handler
-	slots   []chan struct{} // A peer's element is nil until its first connection.
+	slots   wire.PeerTable[chan struct{}] // A peer's element is nil until its first connection.
 }
 
 func (d *dispatcher) HandleConnect(peer wire.Peer) {
-	if d.slots[peer] == nil {
-		d.slots[peer] = make(chan struct{}, deliverySlotCount)
+	if slots := d.slots.At(peer); *slots == nil {
+		*slots = make(chan struct{}, deliverySlotCount)
 	}
 	d.post(peer, 1, func() { d.handler.HandleConnect(peer) })
 }
@@ -111,7 +113,7 @@ func (d *dispatcher) HandleFrame(peer wire.Peer, frame []byte) error {
 
 // post takes slots one at a time, which cannot deadlock because the calls for one peer are serial.
 func (d *dispatcher) post(peer wire.Peer, slotCount int, event func()) {
-	slots := d.slots[peer]
+	slots := *d.slots.At(peer)
 	for range slotCount {
 		select {
 		case slots <- struct{}{}:

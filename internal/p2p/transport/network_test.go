@@ -87,8 +87,8 @@ func TestPeerIsNotReadWhileItsMessagesWaitForTheLoop(t *testing.T) {
 		loop, handler := eventloop.NewRunner(), make(recordingHandler, 1000)
 		dispatcher := &dispatcher{
 			Network: &Network{mesh: &Mesh{ctx: ctx}, loop: loop}, handler: handler,
-			slots: []chan struct{}{make(chan struct{}, deliverySlotCount)},
 		}
+		*dispatcher.slots.At(0) = make(chan struct{}, deliverySlotCount)
 		accepted := make(chan error, 100)
 		go func() {
 			for range cap(accepted) {

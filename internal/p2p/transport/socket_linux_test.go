@@ -20,7 +20,7 @@ func TestOnlyConnectionsToProducersHavePriorityAndALongKernelQueue(t *testing.T)
 		expected [2]int
 	}{{host, [2]int{interactivePriority, maxUnsentSizeToProducer}}, {producer, [2]int{0, maxUnsentSizeToHost}}} {
 		var actual [2]int
-		err := test.node.links[wire.Peer(peer)].current.Load().socket.raw.Control(func(descriptor uintptr) {
+		err := test.node.links.At(wire.Peer(peer)).current.Load().socket.raw.Control(func(descriptor uintptr) {
 			actual[0], _ = unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_PRIORITY)
 			actual[1], _ = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT)
 		})

@@ -15,18 +15,20 @@ type topology struct {
 	overlay   *membership.Overlay
 	self      wire.Peer
 	class     nodeClass
-	// dialedPeers is sorted. It holds a leaf's distinct uplinks, or else every mesh node including self.
+	// revision is that of overlay.
+	revision uint64
+	// dialedPeers is sorted. It holds a leaf's distinct uplinks, or else every admitted mesh node and self.
 	dialedPeers []wire.Peer
 }
 
 func newTopology(directory *membership.Directory, overlay *membership.Overlay, self wire.Peer) *topology {
-	t := &topology{directory: directory, overlay: overlay, self: self}
+	t := &topology{directory: directory, overlay: overlay, self: self, revision: overlay.GetRevision()}
 	if overlay.IsLeaf(self) {
 		t.class, t.dialedPeers = classLeaf, slices.Compact(slices.Sorted(slices.Values(overlay.GetUplinks(self)[:])))
 		return t
 	}
 	for peer := range wire.Peer(directory.CountMembers()) {
-		if !overlay.IsLeaf(peer) {
+		if !overlay.IsLeaf(peer) && (peer == self || directory.IsAdmitted(peer)) {
 			t.dialedPeers = append(t.dialedPeers, peer)
 		}
 	}
@@ -34,6 +36,11 @@ func newTopology(directory *membership.Directory, overlay *membership.Overlay, s
 		t.class = classLargeMesh
 	}
 	return t
+}
+
+func (t *topology) isDialed(peer wire.Peer) bool {
+	_, isDialed := slices.BinarySearch(t.dialedPeers, peer)
+	return isDialed
 }
 
 // isUnassignedLeaf reports whether peer is a leaf whose uplinks do not include this node.
@@ -48,6 +55,9 @@ func (t *topology) countSockets() int {
 		return count
 	}
 	for peer := range wire.Peer(t.directory.CountMembers()) {
+		if !t.directory.IsAdmitted(peer) {
+			continue
+		}
 		if t.isUnassignedLeaf(peer) {
 			unassignedCount++
 		} else if t.overlay.IsLeaf(peer) {
@@ -61,7 +71,9 @@ func (t *topology) countSockets() int {
 // In a large mesh, dials to hosts are spread over time; producer links still form at once because hosts dial them.
 func (t *topology) drawDialDelay(peer wire.Peer, failureCount int) time.Duration {
 	window := min(fastDialWindow, 20*time.Millisecond<<min(failureCount, 8))
-	if t.class == classLargeMesh {
+	if !t.directory.IsAdmitted(t.self) { // Peers refuse this node until its bond is in a table, which can take an epoch.
+		window = min(maxDialWindow, t.directory.GetLatestEpoch().Configuration.GetGracePeriod(), 20*time.Millisecond<<min(failureCount, 16))
+	} else if t.class == classLargeMesh {
 		window = fastDialWindow
 		if peerCount := len(t.dialedPeers); !t.directory.IsProducer(peer) {
 			// After every node restarts, no host signs before it has links to two thirds of the stake. In ring order,

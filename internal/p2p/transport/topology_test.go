@@ -83,7 +83,7 @@ func TestLinkTimingIsEqualAlthoughAddressBooksDiffer(t *testing.T) {
 	configs[0].Overlay = nil
 	uplink, leaf := startNode(t, configs[0]), startNode(t, leafConfig)
 	expectConnection(t, uplink, leaf)
-	if first, second := uplink.links[1].current.Load().timing, leaf.links[0].current.Load().timing; first != second || first != getLinkTiming(classLeaf, false) {
+	if first, second := uplink.links.At(1).current.Load().timing, leaf.links.At(0).current.Load().timing; first != second || first != getLinkTiming(classLeaf, false) {
 		t.Fatalf("the uplink has the timing %+v, and the leaf %+v", first, second)
 	}
 }
@@ -97,7 +97,7 @@ func TestLeavesOfOtherUplinksAreAcceptedUpToALimit(t *testing.T) {
 		for _, count := range []int32{maxUnassignedLeafCount - 1, maxUnassignedLeafCount} {
 			host.unassignedLeafCount.Store(count)
 			_, err := leaf.authenticate(dialAddress(t, config.Listener.Addr().String()), wire.Peer(peer))
-			if expected := count < maxUnassignedLeafCount || slices.Contains(leaf.topology.dialedPeers, wire.Peer(peer)); (err == nil) != expected {
+			if expected := count < maxUnassignedLeafCount || slices.Contains(leaf.topology.Load().dialedPeers, wire.Peer(peer)); (err == nil) != expected {
 				t.Errorf("host %d with %d unassigned leaves: the handshake returns %v", peer, count, err)
 			}
 		}

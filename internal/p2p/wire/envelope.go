@@ -14,7 +14,7 @@ func init() {
 	register[SequenceNotice](122, Urgent, smallMessageSize)
 }
 
-// Envelope carries an urgent message to or from a leaf, through its uplinks. It names nodes by their genesis position.
+// Envelope carries an urgent message to or from a leaf, through its uplinks. It names nodes by their node ID.
 type Envelope struct {
 	_      struct{} `cbor:",toarray"`
 	Origin uint32
@@ -42,7 +42,7 @@ type SequenceNotice struct {
 	Signature   protocol.Ed25519Signature
 }
 
-// PositionList holds genesis positions. Each is encoded in 4 bytes, so decoding allocates no more than it reads.
+// PositionList holds node IDs or indexes. Each is encoded in 4 bytes, so decoding allocates no more than it reads.
 type PositionList []uint32
 
 // MarshalBinary implements encoding.BinaryMarshaler.

@@ -54,7 +54,7 @@ func (t *Table) GetSchedule(epoch *membership.Epoch, height uint64) ordering.Sch
 	schedule := ordering.Schedule{FirstLeader: owner, TermOwner: owner}
 	if nomination := t.findNomination(epoch, height); nomination != nil {
 		nominated := ordering.Schedule{FirstLeader: nomination.Leader, TermOwner: owner}
-		hasRightToTurn := func(index int) bool { return t.Uptime >= t.peers[epoch.ProducerPeers[index]].skippableUntil }
+		hasRightToTurn := func(index int) bool { return t.Uptime >= t.peers.At(epoch.ProducerPeers[index]).skippableUntil }
 		if !slices.ContainsFunc(ListSkippedProducers(epoch, height, nominated), hasRightToTurn) {
 			return nominated
 		}
@@ -81,7 +81,7 @@ func (t *Table) updateSkippableProducers(lateProducers uint64) {
 	epoch := t.GetCurrentEpoch()
 	for index, producer := range epoch.ProducerPeers {
 		if lateProducers>>index&1 == 1 && t.countLateReports(index) > epoch.GetFaultLimit() {
-			t.peers[producer].skippableUntil = t.Uptime + skipGracePeriod
+			t.peers.At(producer).skippableUntil = t.Uptime + skipGracePeriod
 		}
 	}
 }
@@ -107,7 +107,7 @@ func (t *Table) Nominate(epoch *membership.Epoch, height uint64, incumbent int) 
 		producer := epoch.ProducerPeers[index]
 		cost := t.computeReportedDelay(epoch, index)
 		// Each of these two conditions outweighs everything after it.
-		isUnfit := cost == unknownDelay || t.IsSuspected(producer) || t.peers[producer].lateProposalDelay == unknownDelay
+		isUnfit := cost == unknownDelay || t.IsSuspected(producer) || t.peers.At(producer).lateProposalDelay == unknownDelay
 		isInOtherClass := uint64(index%classCount) != term%uint64(classCount)
 		if index == incumbent {
 			cost = cost * incumbentPercent / 100
@@ -155,7 +155,7 @@ func (t *Table) ObserveFailedRound(epoch *membership.Epoch, height uint64, round
 	}
 	for _, index := range indexes {
 		if producer := epoch.ProducerPeers[index]; producer != t.Self {
-			t.peers[producer].lateProposalDelay = unknownDelay
+			t.peers.At(producer).lateProposalDelay = unknownDelay
 		}
 	}
 }

@@ -40,7 +40,7 @@ func (t *Table) AddProbe(heartbeat *wire.Heartbeat) {
 	}
 	t.probes = slices.DeleteFunc(t.probes, func(old probe) bool { return now-old.sendTime > probeWindow })
 	for _, producer := range t.Producers {
-		t.peers[producer].responseDelay = t.computeResponseDelay(producer)
+		t.peers.At(producer).responseDelay = t.computeResponseDelay(producer)
 	}
 	heartbeat.Probe, t.nextProbeTime = t.Random.Uint64()|1, now+HeartbeatInterval*3/4
 	t.probes = append(t.probes, probe{heartbeat.Probe, heartbeat.Height, now, t.Uptime, map[wire.Peer]time.Duration{}})
@@ -48,7 +48,7 @@ func (t *Table) AddProbe(heartbeat *wire.Heartbeat) {
 
 // recordAnswer takes any heartbeat. A returned nonce also stands for the earlier ones, which may have been lost.
 func (t *Table) recordAnswer(producer wire.Peer, heartbeat *wire.Heartbeat) {
-	peer := &t.peers[producer]
+	peer := t.peers.At(producer)
 	for _, probe := range slices.Backward(t.probes) {
 		if probe.nonce == heartbeat.Echo {
 			peer.echoedTime = max(peer.echoedTime, probe.sendTime)
@@ -63,7 +63,7 @@ func (t *Table) recordAnswer(producer wire.Peer, heartbeat *wire.Heartbeat) {
 func (t *Table) computeResponseDelay(producer wire.Peer) time.Duration {
 	var delays []time.Duration
 	for _, probe := range t.probes {
-		if delay, isAnswered := probe.delays[producer]; probe.sendTime <= t.peers[producer].absentTime {
+		if delay, isAnswered := probe.delays[producer]; probe.sendTime <= t.peers.At(producer).absentTime {
 			continue
 		} else if isAnswered {
 			delays = append(delays, delay)
@@ -83,7 +83,7 @@ func (t *Table) computePendingDelay(producer wire.Peer) time.Duration {
 		return unknownDelay
 	}
 	for _, probe := range t.probes {
-		if _, isAnswered := probe.delays[producer]; !isAnswered && probe.sendTime > t.peers[producer].absentTime {
+		if _, isAnswered := probe.delays[producer]; !isAnswered && probe.sendTime > t.peers.At(producer).absentTime {
 			return t.Uptime - probe.sendUptime
 		}
 	}
@@ -91,7 +91,7 @@ func (t *Table) computePendingDelay(producer wire.Peer) time.Duration {
 }
 
 func (t *Table) getResponseDelay(producer wire.Peer) time.Duration {
-	return t.peers[producer].responseDelay
+	return t.peers.At(producer).responseDelay
 }
 
 // computeQuorumDelay returns the longest delay within the fastest quorum, which includes this producer.
@@ -112,7 +112,7 @@ func (t *Table) Tick(allowance time.Duration, isVoting bool) {
 	maxResponseDelay := t.computeQuorumDelay(t.getResponseDelay) + t.timeout + allowance
 	maxPendingDelay := t.computeQuorumDelay(t.computePendingDelay) + t.timeout + allowance
 	for _, producer := range t.Producers {
-		peer := &t.peers[producer]
+		peer := t.peers.At(producer)
 		peer.isLate = peer.responseDelay != unknownDelay && peer.responseDelay > maxResponseDelay
 		peer.isOverdue = t.computePendingDelay(producer) > maxPendingDelay
 		// A producer that returns from an outage is measured afresh.
@@ -134,7 +134,7 @@ func (t *Table) Tick(allowance time.Duration, isVoting bool) {
 // GetLateProducers returns wire.Heartbeat.LateProducers.
 func (t *Table) GetLateProducers() (producers uint64) {
 	for index, producer := range t.GetCurrentEpoch().ProducerPeers {
-		if t.IsAbsent(producer) || t.peers[producer].isLate {
+		if t.IsAbsent(producer) || t.peers.At(producer).isLate {
 			producers |= 1 << index
 		}
 	}
@@ -146,7 +146,7 @@ func (t *Table) ListDelaysMS() []uint16 {
 	producers := t.GetCurrentEpoch().ProducerPeers
 	delays := make([]uint16, len(producers))
 	for index, producer := range producers {
-		peer := &t.peers[producer]
+		peer := t.peers.At(producer)
 		delays[index] = uint16(min(max(peer.responseDelay, peer.lateProposalDelay), unknownDelay).Milliseconds())
 	}
 	return delays

@@ -20,7 +20,7 @@ const (
 type Table struct {
 	*environment.Environment
 	// peers is indexed by handle.
-	peers []peerState
+	peers wire.PeerTable[peerState]
 	// proposalDelays, sealDelays and validationTime determine timeout.
 	proposalDelays, sealDelays delayWindow
 	validationTime             time.Duration
@@ -54,26 +54,26 @@ type peerState struct {
 // NewTable returns a table without heartbeats. maxTimeout bounds GetTimeout.
 func NewTable(environment *environment.Environment, maxTimeout time.Duration) *Table {
 	return &Table{
-		Environment: environment, peers: make([]peerState, environment.Directory.CountMembers()), timeout: maxTimeout, maxTimeout: maxTimeout,
+		Environment: environment, timeout: maxTimeout, maxTimeout: maxTimeout,
 		skippedSince: environment.Loop.Elapsed(),
 	}
 }
 
 // HandleHeartbeat records a producer's heartbeat.
 func (t *Table) HandleHeartbeat(producer wire.Peer, heartbeat *wire.Heartbeat) {
-	t.peers[producer].heartbeat, t.peers[producer].lastHeard = heartbeat, t.Uptime
+	t.peers.At(producer).heartbeat, t.peers.At(producer).lastHeard = heartbeat, t.Uptime
 	t.recordAnswer(producer, heartbeat)
 	t.updateSkippableProducers(heartbeat.LateProducers)
 }
 
 // SetConnected records the state of the connection to producer.
 func (t *Table) SetConnected(producer wire.Peer, isConnected bool) {
-	t.peers[producer].isDisconnected = !isConnected
+	t.peers.At(producer).isDisconnected = !isConnected
 }
 
 // GetHeartbeat returns the producer's latest heartbeat if it is connected and not silent, and otherwise nil.
 func (t *Table) GetHeartbeat(producer wire.Peer) *wire.Heartbeat {
-	if peer := &t.peers[producer]; !peer.isDisconnected && t.Uptime-peer.lastHeard <= suspicionTimeout {
+	if peer := t.peers.At(producer); !peer.isDisconnected && t.Uptime-peer.lastHeard <= suspicionTimeout {
 		return peer.heartbeat
 	}
 	return nil
@@ -94,7 +94,7 @@ func (t *Table) CountMatches(matches func(*wire.Heartbeat) bool) (count int) {
 func (t *Table) CountHeardWithin(maxAge time.Duration) int {
 	count := 1
 	for _, producer := range t.Producers {
-		if t.Uptime-t.peers[producer].lastHeard <= maxAge {
+		if t.Uptime-t.peers.At(producer).lastHeard <= maxAge {
 			count++
 		}
 	}
@@ -103,13 +103,13 @@ func (t *Table) CountHeardWithin(maxAge time.Duration) int {
 
 // IsSuspected reports whether another producer is unlikely to propose in time.
 func (t *Table) IsSuspected(producer wire.Peer) bool {
-	return t.IsAbsent(producer) || t.peers[producer].isLate || t.peers[producer].isOverdue
+	return t.IsAbsent(producer) || t.peers.At(producer).isLate || t.peers.At(producer).isOverdue
 }
 
 // IsAbsent reports whether another producer is silent or does not vote. At the start, one that has not connected yet
 // gets suspicionTimeout.
 func (t *Table) IsAbsent(producer wire.Peer) bool {
-	if producer == t.Self || t.peers[producer].heartbeat == nil && t.Uptime <= suspicionTimeout {
+	if producer == t.Self || t.peers.At(producer).heartbeat == nil && t.Uptime <= suspicionTimeout {
 		return false
 	}
 	heartbeat := t.GetHeartbeat(producer)

@@ -56,7 +56,7 @@ func (w delayWindow) getMedian() time.Duration {
 // ObserveProposal records the time from a block being due to this producer having validated leader's proposal.
 // It reports whether the proposal took over half of the timeout.
 func (t *Table) ObserveProposal(leader wire.Peer, delay time.Duration) (isLate bool) {
-	epoch, peer := t.GetCurrentEpoch(), &t.peers[leader]
+	epoch, peer := t.GetCurrentEpoch(), t.peers.At(leader)
 	if isLate, peer.lateProposalDelay = delay > t.timeout/2, 0; isLate {
 		peer.lateProposalDelay = delay
 	}

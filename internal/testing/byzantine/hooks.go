@@ -137,12 +137,12 @@ type behaviorHandler struct{ *Injector }
 
 func (h behaviorHandler) HandleConnect(peer wire.Peer) {
 	// A connection may be replaced without a disconnect, and the state machine must learn of it.
-	h.connections[peer] = connection{isOpen: true}
+	*h.connections.At(peer) = connection{isOpen: true}
 	h.updateConnection(peer)
 }
 
 func (h behaviorHandler) HandleDisconnect(peer wire.Peer) {
-	h.connections[peer].isOpen = false
+	h.connections.At(peer).isOpen = false
 	h.updateConnection(peer)
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/checker"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -55,7 +56,7 @@ type Injector struct {
 	sealedNumber atomic.Uint64
 
 	// These fields belong to the loop.
-	connections []connection
+	connections wire.PeerTable[connection]
 	delayed     map[time.Duration][]func()
 	isTicking   bool
 
@@ -102,7 +103,6 @@ func (i *Injector) EditCheckerOptions(options *checker.Options) {
 func (i *Injector) attach(parts node) {
 	i.node, i.network = parts, parts.Network
 	i.node.Network = linkNetwork{i}
-	i.connections = make([]connection, len(parts.Chain.GetGenesisEpoch().Producers)+len(parts.Chain.GetGenesisEpoch().Hosts))
 	i.storeFaults(i.options.Faults)
 }
 
@@ -120,7 +120,7 @@ func (i *Injector) SetFaults(faults Faults) error {
 		return err
 	}
 	i.storeFaults(faults)
-	for peer := range i.connections {
+	for peer := range len(membership.ListGenesisMembers(i.node.Chain)) { // A link fault names only those.
 		i.updateConnection(wire.Peer(peer))
 	}
 	i.startTicking()

@@ -123,7 +123,7 @@ func (i *Injector) deliverAfter(delay time.Duration, deliver func()) {
 
 // updateConnection tells the state machine if a connection has opened or closed, in fact or through a link fault.
 func (i *Injector) updateConnection(peer wire.Peer) {
-	state := &i.connections[peer]
+	state := i.connections.At(peer)
 	isVisible := state.isOpen && !i.current.Load().links[peer].isDisconnected()
 	if isVisible == state.isVisible {
 		return
