@@ -32,7 +32,6 @@ func (g *Guard) getLimitEpoch() *membership.Epoch { return g.Directory.GetGenesi
 func (g *Guard) resetLimitCopies() {
 	epoch := g.getLimitEpoch()
 	holders := pool.NewAnswers[struct{}](epoch)
-	holders.SetAnswer(g.Self, &struct{}{})
 	g.limitCopies = limitCopies{holders, g.CollectQuorum(pool.Query{
 		Epoch: epoch, BuildRequest: g.buildQuery, IsMissing: holders.IsMissing,
 		Backoff: pool.Backoff{Initial: minLimitDelay, Max: max(queryBackoff.Max, time.Duration(len(epoch.Hosts))*limitDelayPerHost)},
@@ -42,6 +41,7 @@ func (g *Guard) resetLimitCopies() {
 // sendLimit asks the hosts without a copy to store the last number, until a pool quorum has one.
 func (g *Guard) sendLimit() {
 	if g.Signer.NeedsLimitCopies() {
+		g.limitCopies.holders.SetAnswer(g.Self, &struct{}{})
 		g.checkLimitQuorum() // This host alone may be a pool quorum.
 		g.limitCopies.queries.Poll(g.Loop.Elapsed())
 	}

@@ -21,7 +21,8 @@ type entry[Answer any] struct {
 // Answers is the tally of authenticated answers, with at most one for each host. The hosts of a group share an entry,
 // so a count takes time in the number of groups and direct answers, not of hosts.
 type Answers[Answer any] struct {
-	epoch  *membership.Epoch
+	epoch *membership.Epoch
+	// byHost is nil until the first answer.
 	byHost []*entry[Answer]
 	// entries holds the distinct elements of byHost that have stake, oldest first. Any other has been evicted.
 	entries     []*entry[Answer]
@@ -30,13 +31,13 @@ type Answers[Answer any] struct {
 
 // NewAnswers returns an empty tally of the hosts of epoch.
 func NewAnswers[Answer any](epoch *membership.Epoch) *Answers[Answer] {
-	return &Answers[Answer]{epoch: epoch, byHost: make([]*entry[Answer], len(epoch.Hosts)), entryCounts: map[wire.Peer]int{}}
+	return &Answers[Answer]{epoch: epoch, entryCounts: map[wire.Peer]int{}}
 }
 
 // GetAnswer returns the answer of the host with the given index, or nil.
 func (t *Answers[Answer]) GetAnswer(host int) *Answer {
-	if entry := t.byHost[host]; entry != nil && entry.stake > 0 {
-		return entry.answer
+	if t.byHost != nil && t.byHost[host] != nil && t.byHost[host].stake > 0 {
+		return t.byHost[host].answer
 	}
 	return nil
 }
@@ -63,6 +64,9 @@ func (t *Answers[Answer]) SetAnswer(sender wire.Peer, answer *Answer) {
 // SetGroupAnswer replaces the answer of each of hosts, which are distinct and for which sender has proved it.
 // Above maxSenderEntryCount, it evicts the entry of sender with the least stake.
 func (t *Answers[Answer]) SetGroupAnswer(sender wire.Peer, answer *Answer, hosts ...int) {
+	if t.byHost == nil {
+		t.byHost = make([]*entry[Answer], len(t.epoch.Hosts))
+	}
 	added := &entry[Answer]{answer: answer, sender: sender}
 	for _, host := range hosts {
 		stake := int(t.epoch.Hosts[host].CheckerCount)

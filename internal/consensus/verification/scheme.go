@@ -19,8 +19,11 @@ type sealCachingScheme struct {
 	valid *lru.Cache[sealKey, struct{}]
 }
 
-// CacheSeals returns a copy of chain that verifies each recent valid seal once.
+// CacheSeals returns a copy of chain that verifies each recent valid seal once, or chain itself if it does.
 func CacheSeals(chain *protocol.Chain) *protocol.Chain {
+	if _, isCaching := chain.GetLatestEpoch().Scheme.(*sealCachingScheme); isCaching {
+		return chain
+	}
 	return chain.WrapSchemes(func(scheme protocol.Scheme) protocol.Scheme {
 		return &sealCachingScheme{Scheme: scheme, valid: NewCache[sealKey, struct{}](validSealCount)}
 	})

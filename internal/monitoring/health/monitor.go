@@ -32,8 +32,9 @@ const (
 	// It stays so for at least resumeDelay, in which the queued messages arrive.
 	pauseThreshold = time.Second
 	resumeDelay    = 300 * time.Millisecond
-	// reachabilityInterval is the time between two counts of the reachable peers.
-	reachabilityInterval = 500 * time.Millisecond
+	// reachabilityInterval is the time between two counts of the reachable peers, and is added for every hostsPerReachabilityInterval hosts.
+	reachabilityInterval         = 500 * time.Millisecond
+	hostsPerReachabilityInterval = 2048
 	// logInterval is the time between two log lines about a fault that continues.
 	logInterval = 10 * time.Second
 )
@@ -161,7 +162,8 @@ func (m *Monitor) tick() {
 	// Only the loop writes the guarded fields, so it reads them without the mutex.
 	now, reachability := m.options.Loop.Elapsed(), m.reachability
 	if now >= m.nextReachabilityTime && m.options.IsReachable != nil {
-		m.nextReachabilityTime, reachability = now+reachabilityInterval, countReachablePeers(&m.options, m.getEpoch())
+		epoch := m.getEpoch()
+		m.nextReachabilityTime, reachability = now+reachabilityInterval*time.Duration(1+len(epoch.Hosts)/hostsPerReachabilityInterval), countReachablePeers(&m.options, epoch)
 	}
 	// A paused peer's connection can outlast the stall timeout, so the first log line may not have named it.
 	if reachability.hosts.weight < m.reachability.hosts.weight || reachability.producers.weight < m.reachability.producers.weight {

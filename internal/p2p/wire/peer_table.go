@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -18,21 +19,22 @@ type PeerTable[T any] struct {
 func (t *PeerTable[T]) At(peer Peer) *T {
 	page := int(peer) / peerPageSize
 	pages := t.pages.Load()
-	if pages == nil || page >= len(*pages) {
-		pages = t.growPages(page + 1)
+	if pages == nil || page >= len(*pages) || (*pages)[page] == nil {
+		pages = t.addPage(page)
 	}
 	return &(*pages)[page][peer%peerPageSize]
 }
 
-func (t *PeerTable[T]) growPages(pageCount int) *[]*[peerPageSize]T {
+// addPage allocates no other page, because a leaf uses few of a large pool's handles.
+func (t *PeerTable[T]) addPage(page int) *[]*[peerPageSize]T {
 	t.growthMutex.Lock()
 	defer t.growthMutex.Unlock()
 	var pages []*[peerPageSize]T
 	if current := t.pages.Load(); current != nil {
-		pages = *current
+		pages = slices.Clone(*current)
 	}
-	for len(pages) < pageCount {
-		pages = append(pages, new([peerPageSize]T))
+	if pages = append(pages, make([]*[peerPageSize]T, max(page+1-len(pages), 0))...); pages[page] == nil {
+		pages[page] = new([peerPageSize]T)
 	}
 	t.pages.Store(&pages)
 	return &pages

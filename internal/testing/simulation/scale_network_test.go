@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/router"
@@ -94,7 +95,8 @@ func newScaleNetwork(checkerCount int, hostKind scaleHostKind) *scaleNetwork {
 		}
 	}
 	spec.HostsHash, n.scheme = protocol.HashHosts(hosts), newLinearScheme(n.scheduler.Random(), checkerCount, scaleProducerCount)
-	n.chain = protocol.NewChain(spec, hosts, meteredScheme{n.scheme, &n.hostCost})
+	// With a cache of seals, all hosts keep this chain and so share one directory.
+	n.chain = verification.CacheSeals(protocol.NewChain(spec, hosts, meteredScheme{n.scheme, &n.hostCost}))
 	n.directory, n.isFaulty = membership.NewChainDirectory(n.chain), make([]bool, len(n.nodeKeys))
 	n.accounts, n.meshSize = accounts, wire.Peer(scaleProducerCount+meshHostCount)
 	n.overlay = n.directory.NewOverlay(func(peer wire.Peer) bool { return peer < n.meshSize }, nil)
