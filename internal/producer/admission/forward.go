@@ -11,9 +11,9 @@ import (
 
 const (
 	// Admitted transfers wait for 1/forwardDelayDivisor of the block interval, at most maxForwardDelay, to be forwarded
-	// together. That halves the cost of verifying them.
+	// together, and at most as long again to be verified together. That halves their cost (journal/transfer-cost.md).
 	forwardDelayDivisor = 50
-	maxForwardDelay     = 5 * time.Millisecond
+	maxForwardDelay     = 10 * time.Millisecond
 	// forwardBatchSize keeps a batch of the largest transfers within the size limit of wire.Transfers.
 	forwardBatchSize = 1500
 	// maxResentTransfers leaves half of the receiver's queue to new transfers.
@@ -24,14 +24,16 @@ const (
 	transferResendInterval = time.Second
 )
 
+func (c *Controller) getForwardDelay() time.Duration {
+	return min(c.GetCurrentEpoch().BlockInterval()/forwardDelayDivisor, maxForwardDelay)
+}
+
 // queueForwarding is safe for concurrent use.
 func (c *Controller) queueForwarding(entries []*mempool.Entry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.outgoing) == 0 && len(entries) > 0 {
-		c.Loop.Post(func() {
-			c.Loop.After(min(c.GetCurrentEpoch().BlockInterval()/forwardDelayDivisor, maxForwardDelay), c.ForwardTransfers)
-		})
+		c.Loop.Post(func() { c.Loop.After(c.getForwardDelay(), c.ForwardTransfers) })
 	}
 	c.outgoing = append(c.outgoing, entries...)
 }

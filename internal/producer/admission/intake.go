@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// intakeBatchSize bounds a queued batch of forwarded transfers. A job takes batches until it has backgroundJobSize
-	// transfers, or urgentJobSize while a proposal waits for them. Larger jobs cost less per signature.
-	intakeBatchSize   = 256
-	backgroundJobSize = 512
-	urgentJobSize     = 128
+	// intakeBatchSize bounds a queued batch of forwarded transfers. A job takes batches until it has fullJobSize transfers,
+	// because larger jobs cost less per signature. While a proposal waits, the workers share the queue down to minJobSize.
+	intakeBatchSize = 256
+	fullJobSize     = 1024
+	minJobSize      = 128
 	// maxQueuedTransfers bounds one producer's forwarded transfers that wait for verification. A dropped transfer
 	// is fetched when a proposal names it.
 	maxQueuedTransfers = 1 << 16
@@ -27,6 +27,10 @@ const (
 // intake verifies forwarded transfers outside the loop. Batches are numbered in order of arrival.
 type intake struct {
 	queue []forwardedBatch
+	// queuedCount is the count of transfers in queue.
+	queuedCount int
+	// isCollecting is set for the forward delay after a job starts.
+	isCollecting bool
 	// startedCount is the count of batches that left queue. running holds each job's first batch number.
 	startedCount int
 	running      []int
@@ -63,6 +67,7 @@ func (c *Controller) HandleForwardedTransfers(sender wire.Peer, transfers []prot
 		return
 	}
 	peer.queuedTransfers += len(transfers)
+	c.intake.queuedCount += len(transfers)
 	for batch := range slices.Chunk(transfers, intakeBatchSize) {
 		c.intake.queue = append(c.intake.queue, forwardedBatch{sender, batch})
 	}
@@ -91,21 +96,28 @@ func countIncomingTransfers(lengths []int, faultLimit int) (count int) {
 	return count
 }
 
-// startIntakeJobs uses more than one job only for a backlog, so that batches stay large. Unless a proposal waits for
-// the transfers, it leaves half of the workers' cores to blocks and votes.
+// startIntakeJobs starts at most one job that is not full in each forward delay, and leaves half of the workers' cores to
+// blocks and votes. Neither applies while a proposal waits for the transfers.
 func (c *Controller) startIntakeJobs() {
 	c.updateBacklog()
-	in, jobLimit, jobSize := &c.intake, c.WorkerCount, urgentJobSize
-	if len(in.waiters) == 0 {
-		jobLimit, jobSize = (jobLimit+1)/2, backgroundJobSize
+	in, jobLimit, jobSize := &c.intake, (c.WorkerCount+1)/2, fullJobSize
+	if len(in.waiters) > 0 {
+		jobLimit, jobSize = c.WorkerCount, min(max(in.queuedCount/c.WorkerCount, minJobSize), fullJobSize)
 	}
 	for len(in.queue) > 0 && len(in.running) < jobLimit {
+		if in.queuedCount < jobSize && len(in.waiters) == 0 && (in.isCollecting || len(in.running) > 0) {
+			return
+		}
 		batchCount, transferCount := 0, 0
 		for ; batchCount < len(in.queue) && transferCount < jobSize; batchCount++ {
 			transferCount += len(in.queue[batchCount].transfers)
 		}
-		if len(in.running) > 0 && transferCount < jobSize && len(in.waiters) == 0 {
-			return
+		if in.queuedCount -= transferCount; !in.isCollecting {
+			in.isCollecting = true
+			c.Loop.After(c.getForwardDelay(), func() {
+				in.isCollecting = false
+				c.startIntakeJobs()
+			})
 		}
 		batches, number := slices.Clone(in.queue[:batchCount]), in.startedCount
 		clear(in.queue[:batchCount])
