@@ -248,3 +248,32 @@ func TestForgedPayoutsInASelectionCostOnlyOneExecution(t *testing.T) {
 		})
 	}
 }
+
+func TestSelectionWaitsForTransfersBehindALongVerificationQueue(t *testing.T) {
+	n := newNetwork(t, 4, nil)
+	n.settings.WorkerCount = 1
+	n.startCountingExecutions()
+	var forwarded []protocol.Transfer
+	isQueueing, queueCount := false, 0
+	dropMessages(n, func(_, _ wire.Peer, message *wire.Transfers) bool {
+		if !isQueueing {
+			forwarded = message.Transfers
+		}
+		return !isQueueing
+	})
+	// Each selection arrives behind 10 full jobs of 12 ms, and its last transfer is at the end of them.
+	dropMessages(n, func(sender, receiver wire.Peer, _ *wire.ProposalSelection) bool {
+		n.nodes[receiver].loop.MinWorkDelay, isQueueing, queueCount = 12*time.Millisecond, true, queueCount+1
+		for range 10 {
+			n.nodes[sender].endpoint.Send(&wire.Transfers{Transfers: slices.Repeat(forwarded[:1], 1024)}, receiver)
+		}
+		n.nodes[sender].endpoint.Send(&wire.Transfers{Transfers: forwarded}, receiver)
+		isQueueing = false
+		return false
+	})
+	fetchCount := countMessages[wire.MissingTransfersRequest](n)
+	n.waitForReceipts(0, n.submit(2, 10), 5*time.Second)
+	if *fetchCount != 0 || queueCount != 3 {
+		t.Errorf("%d selections caused %d requests for transfers, expected 3 and none", queueCount, *fetchCount)
+	}
+}

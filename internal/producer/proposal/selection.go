@@ -14,8 +14,8 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// maxIntakeWait bounds the wait for forwarded transfers that are being verified, before they are fetched instead.
-const maxIntakeWait = 50 * time.Millisecond
+// intakePollInterval is the time between two lookups of a selection's missing transfers while forwarded ones are verified.
+const intakePollInterval = 10 * time.Millisecond
 
 // errNoSelection says nothing of a block's validity: its whole transfers are needed.
 var errNoSelection = errors.New("the body's selection is absent or does not match it")
@@ -24,7 +24,7 @@ type selectionPhase uint8
 
 const (
 	selectionStored selectionPhase = iota
-	// selectionResolving has a job outstanding, or waits for at most maxIntakeWait.
+	// selectionResolving has a job outstanding, or waits for the verification of the transfers that arrived before it.
 	selectionResolving
 	// selectionFetching waits for the source, which may never answer.
 	selectionFetching
@@ -48,7 +48,10 @@ type selection struct {
 	// entries is parallel to the block's transfers. missing holds the indexes of its nil elements.
 	entries             []*mempool.Entry
 	missing, unverified []int
-	hasWaitedForIntake  bool
+	// isIntakeDone is set once the transfers that arrived before the selection are in the mempool, and hasWaitedForIntake
+	// from the next lookup on. resolveAgain ends the latest wait.
+	isIntakeDone, hasWaitedForIntake bool
+	resolveAgain                     func()
 
 	input     BlockInput
 	execution *state.Execution
@@ -155,13 +158,30 @@ func (s *Candidates) resolveMissing(x *selection) {
 	x.missing = slices.DeleteFunc(x.missing, func(index int) bool { return x.entries[index] != nil })
 }
 
+// waitForIntake looks for the missing transfers again after intakePollInterval, or as soon as isIntakeDone is set.
+func (s *Candidates) waitForIntake(x *selection) {
+	isFirstWait := x.resolveAgain == nil
+	// A join of 1 runs its callback only on the first call.
+	x.resolveAgain = s.Loop.Guard(eventloop.NewJoin(1, func() {
+		x.hasWaitedForIntake = x.isIntakeDone
+		s.runResolutionStep(x, func() { s.resolveMissing(x) })
+	}))
+	s.Loop.After(intakePollInterval, x.resolveAgain)
+	if x.isIntakeDone {
+		x.resolveAgain()
+	} else if isFirstWait {
+		s.AfterQueuedTransfers(func() {
+			x.isIntakeDone = true
+			x.resolveAgain()
+		})
+	}
+}
+
+// obtainMissingTransfers fetches no transfer that waits for verification here. It would be verified twice, when the
+// cores are busiest (journal/transfer-cost.md).
 func (s *Candidates) obtainMissingTransfers(x *selection) {
 	if !x.hasWaitedForIntake {
-		x.hasWaitedForIntake = true
-		// A join of 1 runs its callback on the first of the two calls.
-		resolveAgain := s.Loop.Guard(eventloop.NewJoin(1, func() { s.runResolutionStep(x, func() { s.resolveMissing(x) }) }))
-		s.Loop.After(maxIntakeWait, resolveAgain)
-		s.AfterQueuedTransfers(resolveAgain)
+		s.waitForIntake(x)
 		return
 	}
 	indexes := protocol.NewBitmap(len(x.entries))
