@@ -28,6 +28,8 @@ type Load struct {
 	Seed uint64
 	// SenderSkew and RecipientSkew are the exponents of the accounts' power-law popularity. 0 is uniform.
 	SenderSkew, RecipientSkew float64
+	// MemoSize is the size of every transfer's memo, in bytes.
+	MemoSize uint
 	// ReservedAccountCount excludes the first accounts from generated traffic, for other clients to use.
 	ReservedAccountCount uint64
 	// PartitionIndex and PartitionCount give each of several generators its own senders.
@@ -67,6 +69,7 @@ func (l *Load) AddFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&l.Seed, "seed", l.Seed, "seed of the generated traffic (default: a fresh one)")
 	flags.Float64Var(&l.SenderSkew, "sender-skew", l.SenderSkew, "power-law exponent of sender popularity; 0 is uniform")
 	flags.Float64Var(&l.RecipientSkew, "recipient-skew", l.RecipientSkew, "power-law exponent of recipient popularity; 0 is uniform")
+	flags.UintVar(&l.MemoSize, "memo-size", l.MemoSize, "bytes in each transfer's memo, at most 256")
 	flags.Uint64Var(&l.ReservedAccountCount, "reserved-accounts", l.ReservedAccountCount, "leave the first N accounts out of generated traffic")
 	flags.Uint64Var(&l.PartitionIndex, "partition", l.PartitionIndex, "this generator's index among --partitions")
 	flags.Uint64Var(&l.PartitionCount, "partitions", l.PartitionCount, "count of generators that share the network, each with its own senders")
@@ -102,6 +105,8 @@ func (l *Load) Validate() error {
 		return fmt.Errorf("--sender-skew is %v and --recipient-skew is %v, expected 0 to %d", l.SenderSkew, l.RecipientSkew, maxSkew)
 	case l.ConnectedCount > 0 && (!l.UsesPhones || l.TracePath != "" || l.ConnectedCount < 2):
 		return fmt.Errorf("--connected is %d, expected at least 2, with --phones and without --trace", l.ConnectedCount)
+	case l.MemoSize > protocol.MaxMemoSize:
+		return fmt.Errorf("--memo-size is %d, expected at most %d", l.MemoSize, protocol.MaxMemoSize)
 	case l.PartitionIndex >= l.PartitionCount:
 		return fmt.Errorf("--partition is %d, expected less than --partitions %d", l.PartitionIndex, l.PartitionCount)
 	case l.BatchSize < 1 || l.BatchSize > api.MaxBatchSize:

@@ -160,7 +160,7 @@ func (r *runner) prepareRun(ctx context.Context, traffic *plan) (<-chan []signed
 		bufferedCount = min(bufferedCount, lookaheadCount)
 	}
 	r.printProgress("signing %d of %d transfers from %d senders", bufferedCount, traffic.transferCount, len(traffic.senders))
-	chunks := startSigning(ctx, r.Chain, traffic, nonces, bufferedCount)
+	chunks := startSigning(ctx, r.Chain, traffic, nonces, r.MemoSize, bufferedCount)
 	runtime.GC()
 	var delay time.Duration
 	if !r.StartTime.IsZero() {

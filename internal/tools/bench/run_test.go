@@ -291,6 +291,26 @@ func TestPartitionsShareANetworkAndTheirSamplesMerge(t *testing.T) {
 	}
 }
 
+func TestEveryTransferHasAMemoOfTheGivenSize(t *testing.T) {
+	network, options := startNetwork(t)
+	path, memoBytes := filepath.Join(t.TempDir(), "history.jsonl"), 0
+	var err error
+	options.History, err = history.Create(path, network.Chain.ID)
+	requireSuccess(t, err)
+	options.MemoSize = protocol.MaxMemoSize
+	requireCounts(t, options, transferCount, 0, 0, 0)
+	requireSuccess(t, options.History.Close())
+	requireSuccess(t, history.ReadFile(path, network.Chain.ID, func(record *history.Record) error {
+		if record.Submission != nil {
+			memoBytes += len(record.Submission.Transfer) - protocol.MinTransferSize
+		}
+		return nil
+	}))
+	if expected := transferCount * protocol.MaxMemoSize; memoBytes != expected {
+		t.Errorf("the memos have %d bytes, expected %d", memoBytes, expected)
+	}
+}
+
 func TestUnusableOptionsNameTheirCause(t *testing.T) {
 	network, valid := startNetwork(t)
 	for expectedMessage, edit := range map[string]func(*bench.Options){
@@ -298,6 +318,7 @@ func TestUnusableOptionsNameTheirCause(t *testing.T) {
 		"--rate is -1":       func(o *bench.Options) { o.Rate = -1 },
 		"--partition is 1":   func(o *bench.Options) { o.PartitionIndex = 1 },
 		"--batch-size is 0":  func(o *bench.Options) { o.BatchSize = 0 },
+		"--memo-size is 257": func(o *bench.Options) { o.MemoSize = 257 },
 		"too few":            func(o *bench.Options) { o.ReservedAccountCount = 19 },
 		"--start-at":         func(o *bench.Options) { o.StartTime = time.Unix(1, 0) },
 		"is a producer":      func(o *bench.Options) { o.Endpoints = []string{network.Hosts[0].URL} },

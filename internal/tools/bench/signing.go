@@ -7,6 +7,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
@@ -39,9 +40,9 @@ type signedTransfer struct {
 
 // startSigning signs the plan about bufferedCount transfers ahead of the reader of chunks, and returns once that many are
 // signed. chunks is in plan order, and is closed at the end of the plan or of ctx.
-func startSigning(ctx context.Context, chain *protocol.Chain, traffic *plan, nonces nonceTable, bufferedCount int) <-chan []signedTransfer {
+func startSigning(ctx context.Context, chain *protocol.Chain, traffic *plan, nonces nonceTable, memoSize uint, bufferedCount int) <-chan []signedTransfer {
 	next, stop := iter.Pull(traffic.transfers)
-	keys := make([]keyCache, runtime.GOMAXPROCS(0))
+	keys, memo := make([]keyCache, runtime.GOMAXPROCS(0)), strings.Repeat("m", int(memoSize))
 	signNext := func(count, workerCount int) []signedTransfer {
 		var planned []plannedTransfer
 		for transfer, exists := next(); exists; transfer, exists = next() {
@@ -51,7 +52,7 @@ func startSigning(ctx context.Context, chain *protocol.Chain, traffic *plan, non
 		}
 		signed := make([]signedTransfer, len(planned))
 		parallel.RunWorkers(workerCount, len(planned), func(worker, index int) {
-			signed[index] = signTransfer(chain, &planned[index], nonces, &keys[worker])
+			signed[index] = signTransfer(chain, &planned[index], nonces, memo, &keys[worker])
 			signed[index].hasSuccessor = planned[index].sequence+1 < traffic.countTransfers(planned[index].sender)
 		})
 		return signed
@@ -78,11 +79,11 @@ func startSigning(ctx context.Context, chain *protocol.Chain, traffic *plan, non
 	return chunks
 }
 
-func signTransfer(chain *protocol.Chain, planned *plannedTransfer, nonces nonceTable, keys *keyCache) signedTransfer {
+func signTransfer(chain *protocol.Chain, planned *plannedTransfer, nonces nonceTable, memo string, keys *keyCache) signedTransfer {
 	recipient, key := keys.getKey(planned.recipient).PublicKey().Address(), keys.getKey(planned.sender)
 	// The transfers never expire, because they are signed before the start time is known.
 	transfer := protocol.Transfer{
-		Recipient: recipient, Amount: planned.amount, Fee: chain.GetLatestEpoch().MinFee, Nonce: nonces[key.PublicKey()] + planned.sequence, Expiry: math.MaxUint64,
+		Recipient: recipient, Amount: planned.amount, Fee: chain.GetLatestEpoch().MinFee, Nonce: nonces[key.PublicKey()] + planned.sequence, Expiry: math.MaxUint64, Memo: memo,
 	}
 	id := transfer.Sign(chain.ID, key)
 	return signedTransfer{
