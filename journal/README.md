@@ -66,6 +66,7 @@ Each entry records one design decision: the problem, the options that were tried
 
 - [Signature verification](signature-verification.md)
 - [Vector signature verification](vector-signature-verification.md)
+- [AVX2 signature verification](avx2-signature-verification.md)
 - [Batched hashing](batched-hashing.md)
 - [Batched proofs of possession](batched-proofs-of-possession.md)
 - [State trie: proofs, storage and block execution](state-trie.md)

@@ -33,11 +33,14 @@ type batchVerifier struct {
 	equations          sync.Pool
 }
 
-// fastestVerifier is the verifier for this processor.
-var fastestVerifier = selectVerifier()
+// fastestVerifier is the verifier for this processor. portableVerifier is faster below minFastestCount signatures.
+var fastestVerifier, minFastestCount = selectVerifier()
 
 // verifyTransferSignatures reports which transfers have a valid signature. ids is parallel to transfers.
 func verifyTransferSignatures(chainID Hash, transfers []*Transfer, ids []Hash) []bool {
+	if len(transfers) < minFastestCount {
+		return portableVerifier.verify(chainID, transfers, ids)
+	}
 	return fastestVerifier.verify(chainID, transfers, ids)
 }
 

@@ -5,9 +5,9 @@ import (
 	"testing"
 )
 
-// The benchmarks use the fastest verifier. GODEBUG=cpu.avx512f=off selects the portable one.
+// GODEBUG=cpu.avx512f=off makes the vector verifier use AVX2.
 
-func benchmarkSignatures(b *testing.B, batchSize int, change func(index int, transfer *Transfer)) {
+func benchmarkSignatures(b *testing.B, verifier *batchVerifier, batchSize int, change func(index int, transfer *Transfer)) {
 	// The senders outnumber the slots of the portable verifier's key cache.
 	transfers := make([]*Transfer, 1<<15)
 	ids := make([]Hash, len(transfers))
@@ -17,14 +17,16 @@ func benchmarkSignatures(b *testing.B, batchSize int, change func(index int, tra
 		change(index, transfers[index])
 	}
 	for start := 0; b.Loop(); start = (start + batchSize) % (len(transfers) / batchSize * batchSize) {
-		verifyTransferSignatures(Hash{}, transfers[start:start+batchSize], ids[start:start+batchSize])
+		verifier.verify(Hash{}, transfers[start:start+batchSize], ids[start:start+batchSize])
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchSize), "ns/signature")
 }
 
 func BenchmarkValidSignatures(b *testing.B) {
 	for _, batchSize := range []int{1, 2, 3, 8, 16, 50, 128, 256, 512, 2048} {
-		b.Run(fmt.Sprint(batchSize), func(b *testing.B) { benchmarkSignatures(b, batchSize, func(int, *Transfer) {}) })
+		for name, verifier := range listVerifiers() {
+			b.Run(fmt.Sprintf("%d/%s", batchSize, name), func(b *testing.B) { benchmarkSignatures(b, verifier, batchSize, func(int, *Transfer) {}) })
+		}
 	}
 }
 
@@ -40,7 +42,7 @@ func BenchmarkInvalidSignatures(b *testing.B) {
 		{"noPointR", 1, func(transfer *Transfer) { *(*[32]byte)(transfer.Signature[:]) = [32]byte{2} }},
 	} {
 		b.Run(fmt.Sprintf("%s/period=%d", test.name, test.period), func(b *testing.B) {
-			benchmarkSignatures(b, 2048, func(index int, transfer *Transfer) {
+			benchmarkSignatures(b, fastestVerifier, 2048, func(index int, transfer *Transfer) {
 				if index%test.period == 0 {
 					test.change(transfer)
 				}

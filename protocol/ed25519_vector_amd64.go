@@ -5,23 +5,29 @@ package protocol
 import (
 	"sync"
 
-	"github.com/sitarapay/bucketchain/protocol/internal/ed25519ifma"
+	"github.com/sitarapay/bucketchain/protocol/internal/ed25519vector"
 )
 
-// vectorVerifier needs AVX-512 IFMA. Its group sizes are multiples of its 8 lanes.
+// vectorVerifier needs AVX-512 IFMA or AVX2. Its group sizes are multiples of its 8 lanes.
 var vectorVerifier = &batchVerifier{
 	groupSizes: []int{128, 16},
 	equations:  sync.Pool{New: func() any { return &vectorEquation{} }},
 }
 
-func selectVerifier() *batchVerifier {
-	if ed25519ifma.IsSupported {
-		return vectorVerifier
+// minAVX2SignatureCount amortizes the 255 doublings of an equation, which take 4 times as long as with IFMA.
+const minAVX2SignatureCount = 24
+
+func selectVerifier() (_ *batchVerifier, minCount int) {
+	switch {
+	case ed25519vector.HasIFMA:
+		return vectorVerifier, 0
+	case ed25519vector.IsSupported:
+		return vectorVerifier, minAVX2SignatureCount
 	}
-	return portableVerifier
+	return portableVerifier, 0
 }
 
-type vectorEquation struct{ batch ed25519ifma.Batch }
+type vectorEquation struct{ batch ed25519vector.Batch }
 
 func (e *vectorEquation) decode(chainID Hash, transfers []*Transfer, ids []Hash) {
 	e.batch.Reset()

@@ -2,4 +2,4 @@
 
 package protocol
 
-func selectVerifier() *batchVerifier { return portableVerifier }
+func selectVerifier() (_ *batchVerifier, minCount int) { return portableVerifier, 0 }

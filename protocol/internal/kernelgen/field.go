@@ -193,9 +193,9 @@ func (f *field) square(a element) element {
 }
 
 func generateField() {
-	generateBinaryOperation("multiplyVectors", carriedBounds, (*field).multiply)
-	generateBinaryOperation("addVectors", productBounds, (*field).add)
-	generateBinaryOperation("subtractVectors", productBounds, (*field).subtract)
+	generateBinaryOperation("multiplyVectorsIFMA", carriedBounds, (*field).multiply)
+	generateBinaryOperation("addVectorsIFMA", productBounds, (*field).add)
+	generateBinaryOperation("subtractVectorsIFMA", productBounds, (*field).subtract)
 	generateSquare()
 }
 
@@ -217,7 +217,7 @@ func generateBinaryOperation(name string, contract bounds, apply func(f *field, 
 }
 
 func generateSquare() {
-	TEXT("squareVectors", NOSPLIT, "func(output, a *uint64, count, repeatCount int)")
+	TEXT("squareVectorsIFMA", NOSPLIT, "func(output, a *uint64, count, repeatCount int)")
 	output, source, repeatCount := loadParameter("output"), Mem{Base: loadParameter("a")}, loadParameter("repeatCount")
 	f, destination := newField(), Mem{Base: GP64()}
 	f.declareInput(source, 1, carriedBounds)

@@ -1,4 +1,4 @@
-// Command kernelgen writes the AVX-512 assembly of the package that its argument names. Run it with
+// Command kernelgen writes the assembly file that its argument names. Run it with
 // "go generate ./protocol/internal/...". It is a separate module, so that the product does not depend on avo.
 package main
 
@@ -13,14 +13,17 @@ func main() {
 	flag.Parse()
 	ConstraintExpr("!purego")
 	switch flag.Arg(0) {
-	case "ed25519ifma":
+	case "ifma":
 		generateField()
 		generatePoints()
+	case "avx2":
+		generateFieldAVX2()
+		generatePointsAVX2()
 	case "multihash":
 		generateSHA256()
 		generateSHA512()
 	default:
-		log.Fatalf("package is %q, expected ed25519ifma or multihash", flag.Arg(0))
+		log.Fatalf("the argument is %q, expected ifma, avx2 or multihash", flag.Arg(0))
 	}
 	Generate()
 }

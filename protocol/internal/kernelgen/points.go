@@ -97,7 +97,7 @@ func generatePoints() {
 }
 
 func generateAdd() {
-	TEXT("addPoints", 0, "func(output, a, b, twoD *uint64)")
+	TEXT("addPointsIFMA", 0, "func(output, a, b, twoD *uint64)")
 	output, a, b := Mem{Base: loadParameter("output")}, Mem{Base: loadParameter("a")}, Mem{Base: loadParameter("b")}
 	f, values := newField(), allocateAligned(pointSize)
 	twoD := Mem{Base: loadParameter("twoD")}
@@ -117,7 +117,7 @@ func generateAdd() {
 }
 
 func generateDouble() {
-	TEXT("doublePoints", 0, "func(point *uint64, repeatCount int)")
+	TEXT("doublePointsIFMA", 0, "func(point *uint64, repeatCount int)")
 	point, repeatCount := Mem{Base: loadParameter("point")}, loadParameter("repeatCount")
 	f, values := newField(), allocateAligned(pointSize)
 	f.declareInput(point, 4, productBounds)
@@ -136,7 +136,7 @@ func generateDouble() {
 }
 
 func generateLoadAccumulators() {
-	TEXT("loadAccumulators", NOSPLIT, "func(output, row *uint64)")
+	TEXT("loadAccumulatorsIFMA", NOSPLIT, "func(output, row *uint64)")
 	var accumulators [laneCount]Mem
 	row := loadParameter("row")
 	for lane := range accumulators {
@@ -149,7 +149,7 @@ func generateLoadAccumulators() {
 
 // generateAccumulate adds each addend to one accumulator of each lane. Lanes are different windows, so they never collide.
 func generateAccumulate() {
-	TEXT("accumulatePoints", 0, "func(rows, addends *uint64, digits *byte, count int, digitBias uint64)")
+	TEXT("accumulatePointsIFMA", 0, "func(rows, addends *uint64, digits *byte, count int, digitBias uint64)")
 	addend, digits, count := loadParameter("addends"), loadParameter("digits"), loadParameter("count")
 	f, values := newField(), allocateAligned(2*pointSize)
 	point, digitBias := values.Offset(pointSize), ZMM()

@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ed25519ifma
+package ed25519vector
 
 import (
 	"crypto/rand"
@@ -9,13 +9,8 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sys/cpu"
-
 	"github.com/sitarapay/bucketchain/protocol/internal/multihash"
 )
-
-// IsSupported reports whether the processor can run a Batch. GODEBUG=cpu.avx512f=off clears it.
-var IsSupported = multihash.HasVectorKernels && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ
 
 // Batch holds signatures of messages that consist of one prefix and a 32-byte suffix each. Call Reset, Add, Decode and
 // then CheckEquation. The zero value is ready for Reset. A Batch is not safe for concurrent use.
@@ -82,7 +77,7 @@ func (b *Batch) computeChallenges(prefix []byte, vectorCount int) {
 			*(*[32]byte)(preimage), *(*[32]byte)(preimage[32:]) = b.rs[index], b.keys[index]
 			*(*[32]byte)(preimage[suffixOffset:]) = b.suffixes[index]
 		}
-		multihash.Sum512((*[laneCount][64]byte)(b.challenges[start:]), b.preimages)
+		multihash.Sum512((*[laneCount][64]byte)(b.challenges[start:]), b.preimages, suffixOffset+32)
 	}
 }
 
@@ -94,7 +89,7 @@ func (b *Batch) computeChallenges(prefix []byte, vectorCount int) {
 // start must be a multiple of 8, and below end.
 func (b *Batch) CheckEquation(start, end int) bool {
 	if start%laneCount != 0 || start >= end || end > len(b.keys) {
-		panic("ed25519ifma: the range is empty, out of bounds or not aligned to a vector")
+		panic("ed25519vector: the range is empty, out of bounds or not aligned to a vector")
 	}
 	w := selectWindow(end - start)
 	b.keyDigits, b.rDigits = resize(b.keyDigits, end-start), resize(b.rDigits, end-start)

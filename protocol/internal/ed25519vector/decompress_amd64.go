@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ed25519ifma
+package ed25519vector
 
 // chunkSize is the count of vectors in one pass. They hide each other's latency, and their temporaries fit the L1 cache.
 const chunkSize = 8

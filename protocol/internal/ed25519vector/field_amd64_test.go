@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ed25519ifma
+package ed25519vector
 
 import (
 	"math/big"
@@ -13,7 +13,7 @@ const maxCarriedLimb, maxProductLimb = 1<<51 + 1<<18 - 1, 1<<59 - 1
 
 func requireSupport(t testing.TB) {
 	if !IsSupported {
-		t.Skip("the processor lacks AVX-512 IFMA")
+		t.Skip("the processor lacks AVX2")
 	}
 }
 

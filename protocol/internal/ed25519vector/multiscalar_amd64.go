@@ -1,10 +1,10 @@
 //go:build !purego
 
-package ed25519ifma
+package ed25519vector
 
 import "encoding/binary"
 
-// point holds 8 points in extended coordinates, which are products.
+// point holds 8 points in extended coordinates, which are products with IFMA and carried with AVX2.
 type point struct{ x, y, z, t vector }
 
 // accumulatorRow holds, for each lane, the sum of the addends whose digit in that lane's window has one magnitude.
@@ -13,21 +13,6 @@ type accumulatorRow [laneCount][24]uint64
 
 // digitRow holds a scalar's signed digits, least significant first, each increased by half of the radix.
 type digitRow [64]byte
-
-//go:noescape
-func addPoints(output, a, b *point, twoD *vector)
-
-//go:noescape
-func doublePoints(point *point, repeatCount int)
-
-//go:noescape
-func loadAccumulators(output *point, row *accumulatorRow)
-
-// accumulatePoints adds count addends, each to the row of its digit's magnitude in each lane. It reads 8 digits of each
-// digitRow, which must be below 2 digitBias, and accesses digitBias + 1 rows.
-//
-//go:noescape
-func accumulatePoints(rows *accumulatorRow, addends *addend, digits *byte, count int, digitBias uint64)
 
 func (p *point) add(other *point) { addPoints(p, p, other, &twoDs[0]) }
 

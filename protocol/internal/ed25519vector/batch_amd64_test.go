@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ed25519ifma
+package ed25519vector
 
 import (
 	"crypto/ed25519"

@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ed25519ifma
+package ed25519vector
 
 import (
 	"encoding/binary"
@@ -20,18 +20,6 @@ type limbs [5]uint64
 // vector holds one field element in each lane. A carried element has limbs below 2^51 + 2^18, and a product has limbs
 // below 2^59. kernelgen proves that each kernel keeps these bounds and cannot overflow.
 type vector [5][laneCount]uint64
-
-//go:noescape
-func multiplyVectors(output, a, b *vector, count int)
-
-//go:noescape
-func addVectors(output, a, b *vector, count int)
-
-//go:noescape
-func subtractVectors(output, a, b *vector, count int)
-
-//go:noescape
-func squareVectors(output, a *vector, count, repeatCount int)
 
 // The slice operations process len(output) vectors and return carried elements. output may alias an input.
 // add and subtract accept products, and multiply and square need carried inputs.
