@@ -28,23 +28,34 @@ type InvoicePayment struct {
 	Refund *Receipt
 }
 
-// MatchPayments returns the invoice's payments among receipts, oldest first. It ignores other receipts and repeats.
-// With every receipt of the recipient since the invoice was made, as in a statement, the outcomes are final.
-// With fewer, a duplicate can appear as OutcomePaid, but the transfer that paid never appears as anything else.
-func (i *Invoice) MatchPayments(receipts []*Receipt) (payments []InvoicePayment) {
-	var recipientKey protocol.PublicKey
-	outgoing := map[protocol.Reference]*Receipt{}
+// InvoiceLedger indexes verified receipts, so that matching an invoice takes a time independent of their count.
+type InvoiceLedger struct {
+	receipts map[ledgerKey][]*Receipt
+}
+
+type ledgerKey struct {
+	recipient protocol.Address
+	memo      string
+}
+
+// NewInvoiceLedger takes receipts in any order, and ignores repeats and those that moved no money to another account.
+func NewInvoiceLedger(receipts []*Receipt) *InvoiceLedger {
+	ledger := &InvoiceLedger{map[ledgerKey][]*Receipt{}}
 	for _, receipt := range receipts {
-		transfer := &receipt.Proof.Transfer
-		switch _, reference := protocol.SplitMemo(transfer.Memo); {
-		case receipt.Proof.Result != protocol.ResultExecuted:
-		case transfer.Sender.Address() == i.Recipient:
-			if reference != nil {
-				recipientKey, outgoing[*reference] = transfer.Sender, receipt
-			}
-		case transfer.Recipient == i.Recipient && getMemoText(transfer) == i.Reference:
-			payments = append(payments, InvoicePayment{Receipt: receipt})
+		if transfer := &receipt.Proof.Transfer; receipt.Proof.Result == protocol.ResultExecuted && transfer.Sender.Address() != transfer.Recipient {
+			key := ledgerKey{transfer.Recipient, getMemoText(transfer)}
+			ledger.receipts[key] = append(ledger.receipts[key], receipt)
 		}
+	}
+	return ledger
+}
+
+// MatchPayments returns the payments of invoice, oldest first.
+// With every receipt of its recipient since it was made, as in a statement, the outcomes are final.
+// With fewer, a duplicate can appear as OutcomePaid, but the transfer that paid never appears as anything else.
+func (l *InvoiceLedger) MatchPayments(invoice *Invoice) (payments []InvoicePayment) {
+	for _, receipt := range l.receipts[ledgerKey{invoice.Recipient, invoice.Reference}] {
+		payments = append(payments, InvoicePayment{Receipt: receipt, Refund: l.findRefund(receipt)})
 	}
 	// A successor chain starts its numbers again, but its timestamps follow its predecessor's.
 	slices.SortFunc(payments, func(first, second InvoicePayment) int {
@@ -56,16 +67,25 @@ func (i *Invoice) MatchPayments(receipts []*Receipt) (payments []InvoicePayment)
 	next := OutcomePaid
 	for index := range payments {
 		switch payment := &payments[index]; {
-		case payment.Receipt.Proof.Transfer.Amount != i.Amount:
+		case payment.Receipt.Proof.Transfer.Amount != invoice.Amount:
 			payment.Outcome = OutcomeWrongAmount
-		case payment.Receipt.Certificate.Header.TimestampMS/1000 >= uint64(i.Expiry.Unix()):
+		case payment.Receipt.Certificate.Header.TimestampMS/1000 >= uint64(invoice.Expiry.Unix()):
 			payment.Outcome = OutcomeLate
 		default:
 			payment.Outcome, next = next, OutcomeDuplicate
 		}
-		payments[index].Refund = outgoing[protocol.DeriveReference(recipientKey, formatRefundKey(payments[index].Receipt.ID))]
 	}
 	return payments
+}
+
+func (l *InvoiceLedger) findRefund(payment *Receipt) *Receipt {
+	request, _ := BuildRefundRequest(payment)
+	for _, receipt := range l.receipts[ledgerKey{request.Recipient, request.Memo}] {
+		if transfer := &receipt.Proof.Transfer; transfer.Sender.Address() == payment.Proof.Transfer.Recipient && transfer.Amount == request.Amount {
+			return receipt
+		}
+	}
+	return nil
 }
 
 // BuildRefundRequest returns the request with which the recipient of an executed transfer pays its amount back to its
@@ -75,10 +95,8 @@ func BuildRefundRequest(payment *Receipt) (PaymentRequest, error) {
 		return PaymentRequest{}, fmt.Errorf("transfer %s is %s, so it moved no money to refund", payment.ID, payment.Proof.Result)
 	}
 	transfer := &payment.Proof.Transfer
-	return PaymentRequest{IdempotencyKey: formatRefundKey(payment.ID), Recipient: transfer.Sender.Address(), Amount: transfer.Amount, Memo: "refund of " + payment.ID.String()}, nil
+	return PaymentRequest{IdempotencyKey: "refund/" + payment.ID.String(), Recipient: transfer.Sender.Address(), Amount: transfer.Amount, Memo: "refund of " + payment.ID.String()}, nil
 }
-
-func formatRefundKey(id protocol.Hash) string { return "refund/" + id.String() }
 
 // CheckReceipt returns nil if receipt proves a payment with the invoice's terms before its expiry.
 // One receipt cannot show that another payer was first.
@@ -86,7 +104,7 @@ func (i *Invoice) CheckReceipt(receipt *Receipt) error {
 	if err := (&Expectation{Recipient: i.Recipient, Amount: i.Amount, Memo: &i.Reference}).Check(receipt); err != nil {
 		return err
 	}
-	if payments := i.MatchPayments([]*Receipt{receipt}); len(payments) == 0 {
+	if payments := NewInvoiceLedger([]*Receipt{receipt}).MatchPayments(i); len(payments) == 0 {
 		return fmt.Errorf("%w: its sender is the recipient", ErrUnexpectedPayment)
 	} else if payments[0].Outcome != OutcomePaid {
 		return fmt.Errorf("%w: it is %s", ErrUnexpectedPayment, payments[0].Outcome)

@@ -133,13 +133,13 @@ func TestInvoicePaymentsAreMatchedAndRefundedOnce(t *testing.T) {
 	slices.Reverse(shuffled)
 	expected := []client.InvoicePayment{
 		{Receipt: receipts[0], Outcome: client.OutcomeWrongAmount}, {Receipt: receipts[3], Outcome: client.OutcomePaid},
-		{Receipt: receipts[4], Outcome: client.OutcomeDuplicate, Refund: receipts[6]}, {Receipt: receipts[5], Outcome: client.OutcomeLate},
+		{Receipt: receipts[4], Outcome: client.OutcomeDuplicate, Refund: receipts[7]}, {Receipt: receipts[5], Outcome: client.OutcomeLate},
 	}
-	if payments := invoice.MatchPayments(shuffled); !slices.Equal(payments, expected) {
+	if payments := client.NewInvoiceLedger(shuffled).MatchPayments(invoice); !slices.Equal(payments, expected) {
 		t.Errorf("the payments are %+v, expected %+v", payments, expected)
 	}
 	receipts[3].Proof.Result = protocol.ResultFailed
-	if _, err := client.BuildRefundRequest(receipts[3]); err == nil || len(invoice.MatchPayments(receipts[3:4])) > 0 {
+	if _, err := client.BuildRefundRequest(receipts[3]); err == nil || len(client.NewInvoiceLedger(receipts[3:4]).MatchPayments(invoice)) > 0 {
 		t.Error("a failed transfer is a payment, or can be refunded")
 	}
 }

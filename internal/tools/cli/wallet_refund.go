@@ -51,7 +51,7 @@ func (s *invoiceSearch) readStatement(ctx context.Context, lightClient *client.C
 }
 
 func (s *invoiceSearch) buildView() *wallet.InvoiceStatusView {
-	return wallet.NewInvoiceStatusView(s.terms, s.invoice.MatchPayments(s.receipts), s.end)
+	return wallet.NewInvoiceStatusView(s.terms, client.NewInvoiceLedger(s.receipts).MatchPayments(s.invoice), s.end)
 }
 
 func newWalletRequestStatusCommand() *cobra.Command {
@@ -126,7 +126,7 @@ func newWalletRefundCommand() *cobra.Command {
 // refundPayments adds the receipts of its refunds to the search. options has the fields that the flags set.
 func (s *invoiceSearch) refundPayments(ctx context.Context, merchant payer, options client.PaymentRequest, includesPaid bool) error {
 	var requests []client.PaymentRequest
-	for _, payment := range s.invoice.MatchPayments(s.receipts) {
+	for _, payment := range client.NewInvoiceLedger(s.receipts).MatchPayments(s.invoice) {
 		if payment.Refund != nil || payment.Outcome == client.OutcomePaid && !includesPaid {
 			continue
 		}

@@ -12,7 +12,7 @@ export { AccountCheckpoint, getCheckpoint, type Statement, type StatementEntry }
 export { MemoryStorage, type KeyValueStorage } from './client/storage.ts';
 export { ConflictError } from './client/verifier.ts';
 export { deriveInvoiceKey, encodeInvoice, parseInvoice, type Invoice } from './wallet/invoice.ts';
-export { buildRefundRequest, matchInvoicePayments, type InvoicePayment } from './wallet/invoice-payments.ts';
+export { buildRefundRequest, InvoiceLedger, type InvoicePayment } from './wallet/invoice-payments.ts';
 export { formatAmount } from './protocol/unit.ts';
 export type { Payment, PaymentState } from './wallet/payment.ts';
 export { deriveSeedFromPhrase, generateRecoveryPhrase } from './wallet/recovery-phrase.ts';

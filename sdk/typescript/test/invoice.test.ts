@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { getElement } from '../src/errors.ts';
-import { buildRefundRequest, deriveInvoiceKey, encodeInvoice, formatAmount, matchInvoicePayments, MemoryStorage, parseInvoice, Wallet, type Invoice, type Payment } from '../src/node.ts';
+import { buildRefundRequest, deriveInvoiceKey, encodeInvoice, formatAmount, InvoiceLedger, MemoryStorage, parseInvoice, Wallet, type Invoice, type Payment } from '../src/node.ts';
 import { MockNetwork } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner, INITIAL_BALANCE, TestChain } from './support/test-chain.ts';
 
@@ -74,10 +74,10 @@ test('a merchant sees short, second and late payments, and refunds each once', a
   for (let count = 0; count < 2; count++) payments.push(await (await openWallet(network, 1)).send(buildRefundRequest(getElement(listReceipts(), 4))));
   assert.equal(payments[6]?.id, payments[7]?.id);
   const findIndex = (id: string | undefined) => payments.findIndex((payment) => payment.id === id);
-  const matches = matchInvoicePayments(invoice, [...listReceipts(), ...listReceipts()].reverse());
+  const matches = new InvoiceLedger([...listReceipts(), ...listReceipts()].reverse()).matchPayments(invoice);
   assert.deepEqual(matches.map(({ receipt, outcome, refund }) => [findIndex(receipt.id), outcome, findIndex(refund?.id)]), [[0, 'wrong_amount', -1], [3, 'paid', -1], [4, 'duplicate', 6], [5, 'late', -1]]);
   const failed = { ...getElement(listReceipts(), 3), result: 'failed' as const };
-  assert.deepEqual(matchInvoicePayments(invoice, [failed]), []);
+  assert.deepEqual(new InvoiceLedger([failed]).matchPayments(invoice), []);
   assert.throws(() => buildRefundRequest(failed), { code: 'invalid_argument' });
 });
 
