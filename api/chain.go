@@ -21,6 +21,7 @@ type Status struct {
 	ChainID      protocol.Hash `json:"chain_id"`
 	Name         string        `json:"name"`
 	Role         Role          `json:"role"`
+	Version      string        `json:"version" doc:"The release that the node runs."`
 	FinalNumber  uint64        `json:"final_number"`
 	FinalHeight  uint64        `json:"final_height"`
 	FinalHash    protocol.Hash `json:"final_hash"`

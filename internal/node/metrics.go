@@ -24,6 +24,9 @@ func newRegistry() *prometheus.Registry {
 	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "bucketchain_log_dropped_lines_total", Help: "Log lines that were dropped because the reader of standard error was blocked or gone.",
 	}, func() float64 { return float64(standardError.GetDroppedCount()) }))
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "bucketchain_build_info", Help: "Always 1. The label version is the node's release.", ConstLabels: prometheus.Labels{"version": api.Release},
+	}, func() float64 { return 1 }))
 	return registry
 }
 

@@ -237,7 +237,7 @@ func (m *Monitor) GetStatus(served *protocol.Header) api.Status {
 	epoch := m.options.Chain.GetEpoch(served.Number)
 	return api.Status{
 		ChainID: m.options.Chain.ID, FinalNumber: served.Number, FinalHeight: served.Height, FinalHash: served.Hash(), Epoch: epoch.Index, CheckerCount: epoch.CheckerCount,
-		Height: m.role.Height, Ready: detail == "", Stalled: stall != "", Detail: detail,
+		Version: api.Release, Height: m.role.Height, Ready: detail == "", Stalled: stall != "", Detail: detail,
 	}
 }
 

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -101,7 +102,9 @@ func (d *dispatcher) HandleDisconnect(peer wire.Peer) {
 
 func (d *dispatcher) HandleFrame(peer wire.Peer, frame []byte) error {
 	message, err := wire.Decode(frame)
-	if err != nil {
+	if errors.Is(err, wire.ErrUnknownType) {
+		return nil
+	} else if err != nil {
 		d.mesh.config.Logger.Warn("closing the connection of a peer that sent a malformed message", "peer", d.mesh.getName(peer), "error", err)
 		return err
 	}

@@ -76,7 +76,13 @@ func TestNetworkDeliversMessagesAndDisconnectsOnMalformedBytes(t *testing.T) {
 	if _, received := networks[1].ListTraffic(); !slices.Equal(sent, expected) || !slices.Equal(received, expected) {
 		t.Errorf("the sent traffic is %v and the received %v, expected %v", sent, received, expected)
 	}
-	networks[0].mesh.Send(peers[1], wire.Urgent, []byte{0xff})
+	// A later release may add a type.
+	networks[0].mesh.Send(peers[1], wire.Urgent, []byte{0xff, 1, 2})
+	networks[0].Send(&wire.FinalRequest{}, peers[1])
+	if event, isRequest := receive(t, handlers[1]).(*wire.FinalRequest); !isRequest {
+		t.Fatalf("the event after a message of an unknown type is %v, expected the next message", event)
+	}
+	networks[0].mesh.Send(peers[1], wire.Urgent, wire.Encode(&wire.FinalRequest{})[:2])
 	expectEvent("disconnect")
 }
 

@@ -28,6 +28,9 @@ const (
 // ErrMalformed reports bytes that are not a message.
 var ErrMalformed = errors.New("malformed peer message")
 
+// ErrUnknownType wraps ErrMalformed. A later release may add message types, so a node skips such a message.
+var ErrUnknownType = fmt.Errorf("%w: unknown type", ErrMalformed)
+
 const maxListLength = 1 << 18
 
 type messageType struct {
@@ -96,10 +99,13 @@ func Encode(message Message) []byte {
 // Decode parses one message, which does not alias data.
 // Every protocol value in it has passed protocol.Decode. Pointer fields may be nil.
 func Decode(data []byte) (Message, error) {
-	if len(data) == 0 || typesByCode[data[0]] == nil {
-		return nil, fmt.Errorf("%w: unknown type", ErrMalformed)
+	if len(data) == 0 {
+		return nil, fmt.Errorf("%w: it is empty", ErrMalformed)
 	}
 	entry := typesByCode[data[0]]
+	if entry == nil {
+		return nil, ErrUnknownType
+	}
 	if len(data) > entry.maxSize {
 		return nil, fmt.Errorf("%w: %s has %d bytes, maximum is %d", ErrMalformed, entry.structType.Name(), len(data), entry.maxSize)
 	}

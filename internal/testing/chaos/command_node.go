@@ -56,6 +56,7 @@ func newNodeCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		runtime.GOMAXPROCS(*coreCount)
 		path, _ := flags.GetString("config")
+		applyReleaseFile(path)
 		role, err := readRole(path)
 		if err != nil {
 			return err
