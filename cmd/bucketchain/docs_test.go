@@ -80,7 +80,7 @@ func TestTarRestoreOfTheOperatorDocsKeepsALinkedDataDirectory(t *testing.T) {
 func TestShellBlocksThatNeedADevnetRunAsWritten(t *testing.T) {
 	directory := t.TempDir()
 	network, _ := startDevnet(t, filepath.Join(directory, "devnet"))
-	for _, page := range []string{"wallet.md", "bench.md", "audit.md", "monitoring.md"} {
+	for _, page := range []string{"wallet.md", "payment-requests.md", "bench.md", "audit.md", "monitoring.md"} {
 		t.Run(page, func(t *testing.T) { runShellBlocks(t, page, directory) })
 	}
 	network.terminate(t)
