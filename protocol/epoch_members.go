@@ -23,6 +23,9 @@ func newUnknownHost(checkerCount uint32) Host {
 	return Host{Name: unknownHostName, CheckerCount: checkerCount}
 }
 
+// HasGenesisPool reports whether no checker has joined or left up to this epoch.
+func (e *Epoch) HasGenesisPool() bool { return e.pool == nil || e.pool.index == 0 }
+
 // GetCheckerKey returns the key of a pool index. The chain must have been opened from a genesis.
 func (e *Epoch) GetCheckerKey(checker uint32) BLSKey { return e.pool.getKey(checker) }
 

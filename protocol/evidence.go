@@ -60,6 +60,7 @@ func (e *Evidence) transcode(c *codec) {
 }
 
 // GuiltyCheckers returns the checkers that signed both statements. It is empty for a double seal.
+// It compares indexes, so votes that may be of different pools need Chain.ListGuiltyCheckers.
 func (e *Evidence) GuiltyCheckers() []uint32 {
 	if e.Kind == EvidenceDoubleList {
 		return []uint32{e.Lists[0].Author}
@@ -70,8 +71,37 @@ func (e *Evidence) GuiltyCheckers() []uint32 {
 	})
 }
 
+// ListGuiltyCheckers returns the checkers whose keys signed both statements, by their indexes in the first one's epoch.
+func (c *Chain) ListGuiltyCheckers(evidence *Evidence) []uint32 {
+	first, second := c.GetEpoch(evidence.Headers[0].Header.Number), c.GetEpoch(evidence.Headers[1].Header.Number)
+	if evidence.Kind != EvidenceDoubleVote || first.pool == second.pool {
+		return evidence.GuiltyCheckers()
+	}
+	hasSignedSecond := map[BLSKey]bool{}
+	for _, checker := range evidence.Votes[1].Checkers {
+		if checker < second.CheckerCount {
+			hasSignedSecond[second.GetCheckerKey(checker)] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(evidence.Votes[0].Checkers), func(checker uint32) bool {
+		return checker >= first.CheckerCount || !hasSignedSecond[first.GetCheckerKey(checker)]
+	})
+}
+
 // VerifyEvidence checks that the statements conflict and that both are signed, each in the epoch of its number or slot.
+// It returns ErrUnknownEpoch if they may be signed in an epoch that the chain lacks.
 func (c *Chain) VerifyEvidence(evidence *Evidence) error {
+	c = c.GetSnapshot()
+	err := c.verifyStatements(evidence)
+	for side := 0; err != nil && side < len(evidence.Headers); side++ {
+		if epochErr := checkCertifiedEpoch(c, &evidence.Headers[side].Header); errors.Is(epochErr, ErrUnknownEpoch) {
+			return epochErr
+		}
+	}
+	return err
+}
+
+func (c *Chain) verifyStatements(evidence *Evidence) error {
 	switch evidence.Kind {
 	case EvidenceDoubleSeal:
 		if c.GetInstanceID(&evidence.Headers[0].Header) != c.GetInstanceID(&evidence.Headers[1].Header) {
@@ -79,7 +109,7 @@ func (c *Chain) VerifyEvidence(evidence *Evidence) error {
 		}
 		return c.verifyDoubleSeal(&evidence.Headers[0], &evidence.Headers[1])
 	case EvidenceDoubleVote:
-		if len(evidence.GuiltyCheckers()) == 0 {
+		if len(c.ListGuiltyCheckers(evidence)) == 0 {
 			return newInvalidError("the two votes share no checker")
 		}
 		return errors.Join(

@@ -21,13 +21,12 @@ const (
 // activeHost is the role of a mesh host. Without leaves it keeps no state and changes no message.
 type activeHost struct {
 	*registry
-	self int
 	// served and waiting are in order of arrival.
 	served  []*servedBlock
 	waiting []waitingMessage
 	// blockCount is the count of the blocks that have been served. votedCounts holds its value at each host's latest vote or attachment.
 	blockCount  uint64
-	votedCounts map[int]uint64
+	votedCounts map[wire.Peer]uint64
 }
 
 type waitingMessage struct {
@@ -36,8 +35,7 @@ type waitingMessage struct {
 }
 
 func newActiveHost(options Options) *activeHost {
-	h := &activeHost{registry: newRegistry(options), votedCounts: map[int]uint64{}}
-	h.self = h.epoch.GetHostIndex(h.Self)
+	h := &activeHost{registry: newRegistry(options), votedCounts: map[wire.Peer]uint64{}}
 	h.SetAnswerRoute(h.routeAnswer)
 	return h
 }
@@ -55,7 +53,7 @@ func (h *activeHost) findBlock(hash protocol.Hash) *servedBlock {
 }
 
 func (h *activeHost) openBlock(block *blocks.Block) {
-	if len(h.attachments) > 0 && h.findBlock(block.Hash) == nil {
+	if len(h.attachments) > 0 && block.Epoch.IsHost(h.Self) && h.findBlock(block.Hash) == nil {
 		h.blockCount++
 		h.served = appendBounded(h.served, newServedBlock(h, block), maxServedBlockCount)
 		h.replayWaiting()
@@ -70,17 +68,18 @@ func (h *activeHost) requestVote(block *blocks.Block, producer wire.Peer, set pr
 
 // isExpected reports whether a host is attached or is this one, and has voted recently enough for block to wait for it.
 func (h *activeHost) isExpected(block *servedBlock, host int) bool {
-	return (host == h.self || h.hasLeaf(host)) && h.votedCounts[host]+expectedBlockCount >= block.sequence
+	peer := block.Epoch.HostPeers[host]
+	return (peer == h.Self || h.hasLeaf(peer)) && h.votedCounts[peer]+expectedBlockCount >= block.sequence
 }
 
-func (h *activeHost) rejectShare(host int) {
-	h.expelLeaf(h.epoch.HostPeers[host], fmt.Errorf("%w: vote of host %d has an invalid signature", protocol.ErrInvalid, host))
+func (h *activeHost) rejectShare(block *servedBlock, host int) {
+	h.expelLeaf(block.Epoch.HostPeers[host], fmt.Errorf("%w: vote of host %d has an invalid signature", protocol.ErrInvalid, host))
 }
 
 // routeAnswer implements pool.AnswerRoute. The host's own vote joins its leaves' for each producer that has assigned some.
 func (h *activeHost) routeAnswer(answer wire.Message, collectors []wire.Peer) []wire.Peer {
 	block := h.findBlock(getHeaderHash(answer))
-	if block == nil || !block.addAnswer(h.self, answer) {
+	if block == nil || !block.addAnswer(h.Self, answer) {
 		return collectors
 	}
 	return slices.DeleteFunc(slices.Clone(collectors), block.hasAssignment)
@@ -107,11 +106,11 @@ func (h *activeHost) HandleMessage(sender wire.Peer, message wire.Message) bool 
 		h.handleQuery(sender)
 	case *wire.Attachments:
 		if h.Overlay.IsLeaf(sender) {
-			h.votedCounts[h.epoch.GetHostIndex(sender)] = h.blockCount + 1
-			h.handleAttachments(sender, message.Attachments)
+			h.votedCounts[sender] = h.blockCount + 1
+			h.handleAttachments(sender, message)
 		}
 	case *wire.Vote, *wire.VoidVote:
-		if h.hasLeaf(h.epoch.GetHostIndex(sender)) && !h.applyMessage(sender, message) {
+		if h.hasLeaf(sender) && !h.applyMessage(sender, message) {
 			h.addWaiting(sender, message)
 		}
 	case *wire.LeafAssignment:
@@ -127,7 +126,7 @@ func (h *activeHost) HandleMessage(sender wire.Peer, message wire.Message) bool 
 
 func (h *activeHost) handleRequest(sender wire.Peer, request wire.Message) {
 	switch {
-	case len(h.attachments) == 0 && len(h.served) == 0, !h.epoch.IsProducer(sender):
+	case len(h.attachments) == 0 && len(h.served) == 0, !h.Directory.IsProducer(sender):
 	case h.applyMessage(sender, request):
 		h.replayWaiting()
 	default:
@@ -147,7 +146,7 @@ func (h *activeHost) applyMessage(sender wire.Peer, message wire.Message) bool {
 	case *wire.BackupRequest:
 		block.addBackups(sender, message)
 	default:
-		return block.addAnswer(h.epoch.GetHostIndex(sender), message)
+		return block.addAnswer(sender, message)
 	}
 	return true
 }
@@ -170,10 +169,10 @@ func (h *activeHost) addWaiting(sender wire.Peer, message wire.Message) {
 func (h *activeHost) replayWaiting() {
 	for _, isProducer := range []bool{true, false} {
 		h.waiting = slices.DeleteFunc(h.waiting, func(waiting waitingMessage) bool {
-			if h.epoch.IsProducer(waiting.sender) != isProducer {
+			if h.Directory.IsProducer(waiting.sender) != isProducer {
 				return false
 			}
-			return !isProducer && !h.hasLeaf(h.epoch.GetHostIndex(waiting.sender)) || h.applyMessage(waiting.sender, waiting.message)
+			return !isProducer && !h.hasLeaf(waiting.sender) || h.applyMessage(waiting.sender, waiting.message)
 		})
 	}
 }

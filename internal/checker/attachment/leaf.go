@@ -105,7 +105,7 @@ func (l *leaf) openRecord(hash protocol.Hash) *blockRecord {
 }
 
 func (l *leaf) openBlock(block *blocks.Block) {
-	if !l.IsAttached() {
+	if !l.IsAttached() || !block.Epoch.IsHost(l.Self) || !block.Epoch.IsHost(l.activeHost) {
 		return
 	}
 	record := l.openRecord(block.Hash)
@@ -304,6 +304,14 @@ func (l *leaf) leaveHost(host wire.Peer, hasFailed bool) {
 	}
 	l.unusedBuckets = nil
 	l.detach(hasFailed)
+}
+
+// Tick implements Role. The leaf leaves an active host once either is out of the pool, or the host is no longer its uplink.
+func (l *leaf) Tick() {
+	if l.updateCandidates(); l.IsAttached() && l.findCandidate(l.activeHost) == nil {
+		l.leaveHost(l.activeHost, false)
+	}
+	l.selector.Tick()
 }
 
 // HandleDisconnect implements Role.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -18,16 +17,23 @@ const reportInterval = 10 * time.Second
 // registry holds the leaves of a mesh host, and reports them to the producers.
 type registry struct {
 	Options
-	epoch       *membership.Epoch
-	attachments []wire.Attachment
+	attachments []leafAttachment
 	// isChanged is set while the producers lack the current attachments.
 	isChanged      bool
 	nextReportTime time.Duration
-	leafCount      prometheus.Gauge
+	// poolNumber is that of the last tick.
+	poolNumber uint64
+	leafCount  prometheus.Gauge
+}
+
+// leafAttachment is a verified attachment to this host, whose indexes are set for each report.
+type leafAttachment struct {
+	wire.Attachment
+	leaf wire.Peer
 }
 
 func newRegistry(options Options) *registry {
-	r := &registry{Options: options, epoch: options.GetCurrentEpoch()}
+	r := &registry{Options: options}
 	if options.Overlay != nil {
 		r.leafCount = options.NewGauge("attached_leaves", "Leaves whose active host is this one.")
 	}
@@ -37,13 +43,15 @@ func newRegistry(options Options) *registry {
 // IsAttached implements Role.
 func (*registry) IsAttached() bool { return false }
 
-func (r *registry) hasLeaf(host int) bool {
-	return slices.ContainsFunc(r.attachments, func(attachment wire.Attachment) bool { return int(attachment.Leaf) == host })
+func (r *registry) hasLeaf(leaf wire.Peer) bool {
+	return slices.ContainsFunc(r.attachments, func(attachment leafAttachment) bool { return attachment.leaf == leaf })
 }
 
 func (r *registry) hasCapacityFor(leaf wire.Peer) bool {
-	return r.Overlay.IsLeaf(leaf) && r.epoch.IsHost(leaf) && r.Network.IsConnected(leaf) && !r.Verifications.IsBanned(leaf) &&
-		(len(r.attachments) < wire.MaxLeafCount || r.hasLeaf(r.epoch.GetHostIndex(leaf)))
+	epoch := r.GetCurrentEpoch()
+	isInPool := epoch.IsHost(leaf) || r.Directory.GetLatestEpoch().IsHost(leaf)
+	return r.Overlay.IsLeaf(leaf) && isInPool && epoch.IsHost(r.Self) && r.Network.IsConnected(leaf) && !r.Verifications.IsBanned(leaf) &&
+		(len(r.attachments) < wire.MaxLeafCount || r.hasLeaf(leaf))
 }
 
 func (r *registry) handleQuery(sender wire.Peer) {
@@ -53,16 +61,17 @@ func (r *registry) handleQuery(sender wire.Peer) {
 }
 
 // handleAttachments verifies a leaf's attachment, because a producer bans the host that reports an invalid one.
-func (r *registry) handleAttachments(sender wire.Peer, attachments []wire.Attachment) {
-	if len(attachments) != 1 || int(attachments[0].Leaf) != r.epoch.GetHostIndex(sender) {
+func (r *registry) handleAttachments(sender wire.Peer, message *wire.Attachments) {
+	epoch := r.Directory.FindPool(message.PoolNumber)
+	if epoch == nil || len(message.Attachments) != 1 || int(message.Attachments[0].Leaf) != epoch.GetHostIndex(sender) {
 		return
 	}
-	attachment := attachments[0]
-	r.Verify(sender, verification.Key{}, func() error { return pool.VerifyAttachment(r.Chain.ID, r.epoch, &attachment) }, func() {
+	attachment := message.Attachments[0]
+	r.Verify(sender, verification.Key{}, func() error { return pool.VerifyAttachment(r.Chain.ID, epoch, &attachment) }, func() {
 		switch r.removeLeaf(sender); {
-		case int(attachment.Host) != r.epoch.GetHostIndex(r.Self):
+		case int(attachment.Host) != epoch.GetHostIndex(r.Self):
 		case r.hasCapacityFor(sender):
-			r.attachments, r.isChanged = append(r.attachments, attachment), true
+			r.attachments, r.isChanged = append(r.attachments, leafAttachment{attachment, sender}), true
 		default:
 			r.Network.Send(&wire.AttachmentOffer{}, sender)
 		}
@@ -70,18 +79,29 @@ func (r *registry) handleAttachments(sender wire.Peer, attachments []wire.Attach
 }
 
 func (r *registry) removeLeaf(leaf wire.Peer) {
-	if host := r.epoch.GetHostIndex(leaf); r.hasLeaf(host) {
-		// Sent reports share the old slice.
-		r.attachments = slices.DeleteFunc(slices.Clone(r.attachments), func(attachment wire.Attachment) bool { return int(attachment.Leaf) == host })
-		r.isChanged = true
+	if r.hasLeaf(leaf) {
+		r.attachments, r.isChanged = slices.DeleteFunc(r.attachments, func(attachment leafAttachment) bool { return attachment.leaf == leaf }), true
 	}
+}
+
+// buildReport returns the attachments of the leaves in the current pool.
+func (r *registry) buildReport() *wire.Attachments {
+	epoch := r.GetCurrentEpoch()
+	report := &wire.Attachments{PoolNumber: epoch.PoolNumber}
+	for _, attachment := range r.attachments {
+		if epoch.IsHost(attachment.leaf) && epoch.IsHost(r.Self) {
+			attachment.Leaf, attachment.Host = uint32(epoch.GetHostIndex(attachment.leaf)), uint32(epoch.GetHostIndex(r.Self))
+			report.Attachments = append(report.Attachments, attachment.Attachment)
+		}
+	}
+	return report
 }
 
 // expelLeaf ends the attachment of a leaf that has sent an invalid signature.
 func (r *registry) expelLeaf(leaf wire.Peer, cause error) {
 	r.ReportInvalidMessage(leaf, cause)
 	r.Verifications.Ban(leaf, cause)
-	if r.hasLeaf(r.epoch.GetHostIndex(leaf)) {
+	if r.hasLeaf(leaf) {
 		r.removeLeaf(leaf)
 		r.Network.Send(&wire.AttachmentOffer{}, leaf)
 	}
@@ -89,17 +109,20 @@ func (r *registry) expelLeaf(leaf wire.Peer, cause error) {
 
 // Tick implements Role.
 func (r *registry) Tick() {
+	if poolNumber := r.GetCurrentEpoch().PoolNumber; poolNumber != r.poolNumber {
+		r.poolNumber, r.nextReportTime = poolNumber, 0
+	}
 	if now := r.Loop.Elapsed(); r.isChanged || len(r.attachments) > 0 && now >= r.nextReportTime {
 		r.isChanged, r.nextReportTime = false, now+reportInterval
 		r.leafCount.Set(float64(len(r.attachments)))
-		r.Network.Send(&wire.Attachments{Attachments: slices.Clip(r.attachments)}, r.epoch.ProducerPeers...)
+		r.Network.Send(r.buildReport(), r.Producers...)
 	}
 }
 
 // HandleConnect implements Role. An empty report replaces that of an earlier process.
 func (r *registry) HandleConnect(peer wire.Peer) {
-	if r.Overlay != nil && r.epoch.IsProducer(peer) {
-		r.Network.Send(&wire.Attachments{Attachments: slices.Clip(r.attachments)}, peer)
+	if r.Overlay != nil && r.Directory.IsProducer(peer) {
+		r.Network.Send(r.buildReport(), peer)
 	}
 }
 

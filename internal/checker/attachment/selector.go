@@ -46,7 +46,9 @@ type candidate struct {
 // Its times are values of Loop.Elapsed.
 type selector struct {
 	Options
+	// epoch follows the current one, and revision the overlay's. candidates is empty unless the leaf is in that pool.
 	epoch      *membership.Epoch
+	revision   uint64
 	candidates []*candidate
 	// activeHost is noHost while the leaf is detached.
 	activeHost wire.Peer
@@ -61,17 +63,32 @@ type selector struct {
 
 func newSelector(options Options) *selector {
 	s := &selector{
-		Options: options, epoch: options.GetCurrentEpoch(), activeHost: noHost,
+		Options: options, activeHost: noHost,
 		isAttachedGauge: options.NewGauge("attached", "1 if this leaf has an active host."),
 		changes:         options.NewCounter("active_host_failures", "Active hosts that this leaf has left because they failed it."),
 	}
+	s.updateCandidates()
+	return s
+}
+
+// updateCandidates applies a change of the pool or the uplinks. It keeps the exclusions of the candidates that stay.
+func (s *selector) updateCandidates() {
+	epoch, revision, previous := s.GetCurrentEpoch(), s.Overlay.GetRevision(), s.candidates
+	if epoch == s.epoch && revision == s.revision {
+		return
+	}
+	s.epoch, s.revision, s.candidates = epoch, revision, nil
 	// The last uplink is pinned. It may serve every leaf, and must stay independent of the block path.
 	for _, peer := range s.Overlay.GetUplinks(s.Self)[membership.ProducerUplinkCount : membership.UplinkCount-1] {
-		if s.epoch.IsHost(peer) && s.findCandidate(peer) == nil {
+		if !epoch.IsHost(s.Self) || !epoch.IsHost(peer) || s.findCandidate(peer) != nil {
+			continue
+		}
+		if index := slices.IndexFunc(previous, func(other *candidate) bool { return other.peer == peer }); index >= 0 {
+			s.candidates = append(s.candidates, previous[index])
+		} else {
 			s.candidates = append(s.candidates, &candidate{peer: peer})
 		}
 	}
-	return s
 }
 
 func (s *selector) findCandidate(peer wire.Peer) *candidate {
@@ -90,11 +107,14 @@ func (s *selector) isEligible(host *candidate) bool {
 
 // Tick implements Role.
 func (s *selector) Tick() {
-	if s.IsAttached() {
+	if s.IsAttached() || !s.epoch.IsHost(s.Self) {
 		return
 	}
 	now := s.Loop.Elapsed()
 	if s.detachment != nil && s.reportTimer.startIfDue(now) {
+		if s.detachment.PoolNumber != s.epoch.PoolNumber {
+			s.detachment = s.signAttachment(s.Self)
+		}
 		s.Network.Send(s.detachment, s.epoch.ProducerPeers...)
 	}
 	var hosts []wire.Peer
@@ -121,7 +141,7 @@ func (s *selector) HandleConnect(peer wire.Peer) {
 func (s *selector) signAttachment(host wire.Peer) *wire.Attachments {
 	s.sequence = max(s.sequence+1, uint64(max(s.Loop.Now().UnixNano(), 0)))
 	attachment := pool.SignAttachment(s.Chain.ID, s.epoch, s.NodeKey, s.epoch.GetHostIndex(s.Self), s.epoch.GetHostIndex(host), s.sequence)
-	return &wire.Attachments{Attachments: []wire.Attachment{attachment}}
+	return &wire.Attachments{PoolNumber: s.epoch.PoolNumber, Attachments: []wire.Attachment{attachment}}
 }
 
 func (s *selector) acceptOffer(host wire.Peer) {
@@ -134,7 +154,9 @@ func (s *selector) acceptOffer(host wire.Peer) {
 
 // detach tells the producers itself, because the active host may keep reporting the leaf, and the next may not report it.
 func (s *selector) detach(hasFailed bool) {
-	s.detachment, s.reportTimer = s.signAttachment(s.Self), retryTimer{}
+	if s.detachment, s.reportTimer = nil, (retryTimer{}); s.epoch.IsHost(s.Self) {
+		s.detachment = s.signAttachment(s.Self)
+	}
 	if host := s.findCandidate(s.activeHost); host != nil {
 		if hasFailed {
 			host.exclusion = min(max(2*host.exclusion, minExclusion), maxExclusion)

@@ -67,26 +67,29 @@ type keyedSum struct {
 }
 
 func newServedBlock(host *activeHost, block *blocks.Block) *servedBlock {
-	return &servedBlock{Block: block, host: host, sequence: host.blockCount, requests: make([]producerRequests, len(host.epoch.Producers)), isPushed: map[pushKey]bool{}}
+	return &servedBlock{Block: block, host: host, sequence: host.blockCount, requests: make([]producerRequests, len(block.Epoch.Producers)), isPushed: map[pushKey]bool{}}
 }
 
 func (b *servedBlock) getRequests(producer wire.Peer) *producerRequests {
-	return &b.requests[b.host.epoch.GetProducerIndex(producer)]
+	return &b.requests[b.Epoch.GetProducerIndex(producer)]
 }
 
 func (b *servedBlock) hasAssignment(producer wire.Peer) bool {
-	return b.host.epoch.IsProducer(producer) && b.getRequests(producer).signers != nil
+	return b.Epoch.IsProducer(producer) && b.getRequests(producer).signers != nil
 }
 
 // addAssignment replaces the leaves of producer, which sends a second assignment only after a restart.
 func (b *servedBlock) addAssignment(producer wire.Peer, leaves []uint32) {
-	requests, signers := b.getRequests(producer), []int{b.host.self}
+	if !b.Epoch.IsProducer(producer) {
+		return
+	}
+	requests, signers := b.getRequests(producer), []int{b.Epoch.GetHostIndex(b.host.Self)}
 	if requests.assignmentCount++; requests.assignmentCount > maxAssignmentCount || len(leaves) > wire.MaxLeafCount {
 		return
 	}
 	for _, assigned := range leaves {
 		leaf := int(assigned)
-		if !b.host.hasLeaf(leaf) || slices.Contains(signers, leaf) {
+		if leaf >= len(b.Epoch.Hosts) || !b.host.hasLeaf(b.Epoch.HostPeers[leaf]) || slices.Contains(signers, leaf) {
 			continue
 		}
 		if signers = append(signers, leaf); !slices.Contains(b.leaves, leaf) {
@@ -121,7 +124,7 @@ func (b *servedBlock) pushBucket(leaf int, bucket uint32, isSource func(producer
 // addListSet reports whether set is new.
 func (b *servedBlock) addListSet(producer wire.Peer, set protocol.ListSet) bool {
 	hash := set.Hash()
-	if !b.host.epoch.IsProducer(producer) || slices.Contains(b.listSets, hash) || b.getRequests(producer).listSetCount == maxListSetCount {
+	if !b.Epoch.IsProducer(producer) || slices.Contains(b.listSets, hash) || b.getRequests(producer).listSetCount == maxListSetCount {
 		return false
 	}
 	b.getRequests(producer).listSetCount++
@@ -150,7 +153,7 @@ func (b *servedBlock) findBackup(committee wire.Committee) *backupCommittee {
 
 // addBackups pushes the bucket of each requested committee to its members among the leaves.
 func (b *servedBlock) addBackups(producer wire.Peer, request *wire.BackupRequest) {
-	if len(request.Committees) > maxRequestedDrawCount*int(b.Epoch.BucketCount) || b.IsInvalid {
+	if !b.Epoch.IsProducer(producer) || len(request.Committees) > maxRequestedDrawCount*int(b.Epoch.BucketCount) || b.IsInvalid {
 		return
 	}
 	b.addListSet(producer, request.ListSet)
@@ -180,7 +183,11 @@ func (b *servedBlock) addBackups(producer wire.Peer, request *wire.BackupRequest
 
 // addAnswer adds a host's vote or void vote to its sum. It returns false for one that no producer has requested of the
 // leaves, or that lacks some of the host's members.
-func (b *servedBlock) addAnswer(host int, answer wire.Message) bool {
+func (b *servedBlock) addAnswer(sender wire.Peer, answer wire.Message) bool {
+	host := b.Epoch.GetHostIndex(sender)
+	if host < 0 {
+		return false
+	}
 	var key sumKey
 	share := aggregator.Share{Host: host}
 	switch answer := answer.(type) {
@@ -198,7 +205,7 @@ func (b *servedBlock) addAnswer(host int, answer wire.Message) bool {
 			return false
 		}
 	}
-	b.host.votedCounts[host] = max(b.host.votedCounts[host], b.sequence)
+	b.host.votedCounts[sender] = max(b.host.votedCounts[sender], b.sequence)
 	b.openSum(key).AddShare(share)
 	return true
 }
@@ -213,7 +220,7 @@ func (b *servedBlock) openSum(key sumKey) *pool.Sum {
 		message = h.Chain.BuildVoidMessage(header.Height, b.Hash, header.ParentHash)
 	}
 	sum := pool.NewSum(pool.SumOptions{
-		Loop: h.Loop, Scheme: b.Epoch.Scheme, Message: message, OnInvalid: h.rejectShare,
+		Loop: h.Loop, Scheme: b.Epoch.Scheme, Message: message, OnInvalid: func(host int) { h.rejectShare(b, host) },
 		IsExpected: func(host int) bool { return h.isExpected(b, host) && len(b.listMembers(host, key.committee)) > 0 },
 		OnSum: func(checkers []uint32, signature protocol.Signature, collectors []wire.Peer) {
 			b.sendAggregate(key, checkers, signature, collectors)
@@ -222,7 +229,7 @@ func (b *servedBlock) openSum(key sumKey) *pool.Sum {
 	b.sums = append(b.sums, &keyedSum{sum, key})
 	for index, requests := range b.requests {
 		if requests.signers != nil {
-			sum.AddCollector(h.epoch.ProducerPeers[index], requests.signers)
+			sum.AddCollector(b.Epoch.ProducerPeers[index], requests.signers)
 		}
 	}
 	return sum

@@ -64,3 +64,16 @@ func (r *Responsiveness) recordVote(host int, sequence uint64) {
 func (r *Responsiveness) recordDeadline(sequence uint64) {
 	r.expiredSequence = max(r.expiredSequence, sequence)
 }
+
+// Reindex returns the record for another pool. previousIndexes holds each of its hosts' index in r, or -1 for a new host,
+// which is responsive until it misses a deadline.
+func (r *Responsiveness) Reindex(previousIndexes []int) *Responsiveness {
+	next := NewResponsiveness(len(previousIndexes))
+	next.latestSequence, next.expiredSequence = r.latestSequence, r.expiredSequence
+	for host, previous := range previousIndexes {
+		if next.votedSequences[host] = r.latestSequence; previous >= 0 {
+			next.isDisconnected[host], next.votedSequences[host] = r.isDisconnected[previous], r.votedSequences[previous]
+		}
+	}
+	return next
+}

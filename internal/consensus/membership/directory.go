@@ -198,3 +198,14 @@ func (d *Directory) GetGenesisEpoch() *Epoch { return d.current.Load().epochs[0]
 
 // GetLatestEpoch returns the last known epoch, which may not have begun.
 func (d *Directory) GetLatestEpoch() *Epoch { return d.resolveEpoch(d.chain.GetLatestEpoch()) }
+
+// FindPool returns the latest epoch with poolNumber among the last admittedEpochCount, or nil. Its hosts are known.
+func (d *Directory) FindPool(poolNumber uint64) *Epoch {
+	epochs := d.getRoster().epochs
+	for _, epoch := range slices.Backward(epochs[max(0, len(epochs)-admittedEpochCount):]) {
+		if epoch.PoolNumber == poolNumber && epoch.HasKnownHosts() {
+			return epoch
+		}
+	}
+	return nil
+}

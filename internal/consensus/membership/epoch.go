@@ -127,16 +127,16 @@ func (e *Epoch) ListCheckers(peer wire.Peer) []uint32 {
 	return nil
 }
 
-// MapHostIndexes returns, for each host of e, its index in previous or -1.
-func (e *Epoch) MapHostIndexes(previous *Epoch) []int {
-	indexes := make([]int, len(e.HostPeers))
-	for host, peer := range e.HostPeers {
-		indexes[host] = previous.GetHostIndex(peer)
+// MapIndexes returns the result of getPreviousIndex, such as an earlier epoch's GetHostIndex, for each of peers.
+func MapIndexes(peers []wire.Peer, getPreviousIndex func(wire.Peer) int) []int {
+	indexes := make([]int, len(peers))
+	for index, peer := range peers {
+		indexes[index] = getPreviousIndex(peer)
 	}
 	return indexes
 }
 
-// Reindex returns the element of values for each result of MapHostIndexes, and initial for a new host.
+// Reindex returns the element of values for each result of MapIndexes, and initial for a new member.
 func Reindex[T any](values []T, previousIndexes []int, initial T) []T {
 	result := slices.Repeat([]T{initial}, len(previousIndexes))
 	for index, previous := range previousIndexes {

@@ -127,6 +127,10 @@ func (b *Rebuilder) requestBuckets(r *rebuild) {
 	askedCounts, remainingCount := make([]int, len(r.buckets)), askedHostCount*(len(r.buckets)-r.bucketCount)
 	clear(r.isVerifying)
 	epoch := b.Directory.GetEpoch(r.number)
+	if !epoch.HasKnownHosts() {
+		b.requestBucketsFromAnyHosts(r)
+		return
+	}
 	for host := range wire.ShufflePeers(b.IsReachable, b.Random, epoch.HostPeers) {
 		request := &wire.StoredBucketsRequest{Height: r.header.Height, HeaderHash: r.hash, Buckets: protocol.NewBitmap(len(r.buckets))}
 		previousCount := remainingCount
@@ -144,6 +148,19 @@ func (b *Rebuilder) requestBuckets(r *rebuild) {
 			return
 		}
 	}
+}
+
+// requestBucketsFromAnyHosts is for an epoch whose bond table is gone, so that the node cannot tell who verified a bucket.
+func (b *Rebuilder) requestBucketsFromAnyHosts(r *rebuild) {
+	request := &wire.StoredBucketsRequest{Height: r.header.Height, HeaderHash: r.hash, Buckets: protocol.NewBitmap(len(r.buckets))}
+	for bucket := range r.buckets {
+		if r.buckets[bucket] == nil {
+			request.Buckets.Set(uint32(bucket))
+		}
+	}
+	// That many hosts are expected to hold askedHostCount copies of each bucket.
+	hostCount := askedHostCount * (1 + len(r.buckets)*len(b.Hosts)/int(b.Chain.GetEpoch(r.number).CheckerCount))
+	b.Network.Send(request, wire.SamplePeers(b.IsReachable, b.Random, b.Hosts, hostCount)...)
 }
 
 func (b *Rebuilder) handleBuckets(sender wire.Peer, message *wire.StoredBuckets) {

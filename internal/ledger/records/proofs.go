@@ -31,6 +31,7 @@ func GetFraudProofKey(proof *protocol.FraudProof) wire.RecordKey {
 }
 
 // GetEvidenceKey returns the key of evidence: its height or slot, and the host of its first guilty checker.
+// Not every node knows the hosts of a changed pool, so there the key has that checker instead.
 func GetEvidenceKey(chain *protocol.Chain, evidence *protocol.Evidence) wire.RecordKey {
 	key := wire.RecordKey{Kind: wire.KindDoubleSeal, Height: evidence.Headers[0].Header.Height}
 	epoch := chain.GetEpoch(evidence.Headers[0].Header.Number)
@@ -40,8 +41,10 @@ func GetEvidenceKey(chain *protocol.Chain, evidence *protocol.Evidence) wire.Rec
 	case protocol.EvidenceDoubleList:
 		key.Kind, key.Height, epoch = wire.KindDoubleList, evidence.Lists[0].Slot, chain.GetListEpoch(evidence.Lists[0].Slot)
 	}
-	if guilty := evidence.GuiltyCheckers(); len(guilty) > 0 {
-		key.Signer = uint32(epoch.FindHost(guilty[0]))
+	if guilty := chain.ListGuiltyCheckers(evidence); len(guilty) > 0 {
+		if key.Signer = guilty[0]; epoch.HasGenesisPool() {
+			key.Signer = uint32(epoch.FindHost(guilty[0]))
+		}
 	}
 	return key
 }

@@ -5,6 +5,7 @@ package participation
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -26,12 +27,11 @@ const (
 // Observer holds one node's view. GetParticipation is safe for concurrent use, and the other methods run on the loop.
 type Observer struct {
 	node *environment.Environment
-	// epoch is the current one at the start. The counters and reports use its indexes.
-	epoch *membership.Epoch
+	// view is replaced on the loop when the members change.
+	view atomic.Pointer[poolView]
 	// getOwnReport is nil unless the node is a producer.
 	getOwnReport func() *wire.ParticipationReport
-	// A producer is polled on every ticksPerPoll-th tick.
-	tickCount, ticksPerPoll int
+	tickCount    int
 	// isAwaited marks the producers that have not answered their last poll.
 	isAwaited [protocol.MaxProducerCount]bool
 	// uncounted holds the signers of the certificates since the last tick.
@@ -39,6 +39,14 @@ type Observer struct {
 	// absentHosts marks the hosts that most reports call unresponsive, until absenceExpiry. Only hosts in a network with leaves set it.
 	absentHosts   protocol.Bitmap
 	absenceExpiry time.Duration
+}
+
+// poolView holds the counters and reports by the indexes of one epoch's members.
+type poolView struct {
+	node  *environment.Environment
+	epoch *membership.Epoch
+	// A producer is polled on every ticksPerPoll-th tick.
+	ticksPerPoll int
 
 	mutex sync.Mutex
 	// signatures has a counter for each host, and then the count of certificates.
@@ -51,13 +59,11 @@ type Observer struct {
 // NewObserver returns an observer and registers its metrics. getOwnReport may be nil.
 func NewObserver(node *environment.Environment, getOwnReport func() *wire.ParticipationReport) *Observer {
 	epoch := node.GetCurrentEpoch()
-	o := &Observer{
-		node: node, epoch: epoch, getOwnReport: getOwnReport, tickCount: max(epoch.GetPosition(node.Self), 0), ticksPerPoll: 1, signatures: newWindow(len(epoch.Hosts) + 1),
-		reports: make([]*wire.ParticipationReport, len(epoch.Producers)), reportTimes: make([]time.Duration, len(epoch.Producers)),
-	}
+	o := &Observer{node: node, getOwnReport: getOwnReport, tickCount: max(epoch.GetPosition(node.Self), 0)}
+	o.view.Store(newPoolView(node, epoch))
 	exportedHostCount := MaxExportedHostCount
-	if epoch.IsHost(node.Self) {
-		o.ticksPerPoll, exportedHostCount = (len(epoch.Hosts)+hostsPerPollCycle-1)/hostsPerPollCycle, maxHostCountOnHost
+	if isHost(node) {
+		exportedHostCount = maxHostCountOnHost
 	}
 	if node.Metrics != nil {
 		node.Metrics.MustRegister(NewCollector(o.GetParticipation, exportedHostCount))
@@ -65,23 +71,51 @@ func NewObserver(node *environment.Environment, getOwnReport func() *wire.Partic
 	return o
 }
 
+func isHost(node *environment.Environment) bool {
+	return int(node.Self) < node.Directory.CountMembers() && node.Directory.GetMember(node.Self).Role == membership.RoleHost
+}
+
+func newPoolView(node *environment.Environment, epoch *membership.Epoch) *poolView {
+	v := &poolView{
+		node: node, epoch: epoch, ticksPerPoll: 1, signatures: newWindow(len(epoch.Hosts) + 1),
+		reports: make([]*wire.ParticipationReport, len(epoch.Producers)), reportTimes: make([]time.Duration, len(epoch.Producers)),
+	}
+	if isHost(node) {
+		v.ticksPerPoll = (len(epoch.Hosts) + hostsPerPollCycle - 1) / hostsPerPollCycle
+	}
+	return v
+}
+
+// followMembers returns the view of the current epoch. A change of the members starts an empty one.
+func (o *Observer) followMembers() *poolView {
+	if epoch := o.node.GetCurrentEpoch(); epoch.Base != o.view.Load().epoch.Base {
+		o.view.Store(newPoolView(o.node, epoch))
+		o.uncounted, o.absenceExpiry = nil, 0
+	}
+	return o.view.Load()
+}
+
 // Start starts the observer's timer.
 func (o *Observer) Start() {
-	o.node.Loop.After(pollCycle/time.Duration(len(o.reports)), o.tick)
+	o.node.Loop.After(pollCycle/time.Duration(len(o.view.Load().reports)), o.tick)
 }
 
 func (o *Observer) tick() {
 	o.Start()
-	if o.tickCount++; o.tickCount%o.ticksPerPoll == 0 {
-		o.pollProducer(o.tickCount / o.ticksPerPoll % len(o.reports))
+	v := o.followMembers()
+	if o.tickCount++; o.tickCount%v.ticksPerPoll == 0 {
+		o.pollProducer(v, o.tickCount/v.ticksPerPoll%len(v.reports))
 	}
 	uncounted := o.uncounted
 	o.uncounted = nil
-	o.runLocked(func() { o.countSigners(uncounted) })
+	o.node.Loop.Go(func() func() { // The loop must not wait for a reader.
+		v.countSigners(uncounted)
+		return nil
+	})
 }
 
-func (o *Observer) pollProducer(index int) {
-	producer := o.epoch.ProducerPeers[index]
+func (o *Observer) pollProducer(v *poolView, index int) {
+	producer := v.epoch.ProducerPeers[index]
 	if o.isAwaited[index] = true; producer == o.node.Self {
 		o.HandleReport(producer, o.getOwnReport())
 	} else {
@@ -89,59 +123,57 @@ func (o *Observer) pollProducer(index int) {
 	}
 }
 
-// runLocked runs update outside the loop, which must not wait for a reader.
-func (o *Observer) runLocked(update func()) {
-	o.node.Loop.Go(func() func() {
-		o.mutex.Lock()
-		defer o.mutex.Unlock()
-		update()
-		return nil
-	})
-}
-
 // HandleCertificate takes one verified certificate of each new number.
 func (o *Observer) HandleCertificate(certificate *protocol.Certificate) {
-	if len(o.uncounted) < maxUncountedCount && certificate.Header.Number > 0 && o.node.Directory.GetEpoch(certificate.Header.Number).Base == o.epoch.Base {
+	epoch := o.followMembers().epoch
+	if len(o.uncounted) < maxUncountedCount && certificate.Header.Number > 0 && o.node.Directory.GetEpoch(certificate.Header.Number).Base == epoch.Base {
 		o.uncounted = append(o.uncounted, certificate.Signers)
 	}
 }
 
-func (o *Observer) countSigners(bitmaps []protocol.Bitmap) {
-	if now := o.node.Loop.Elapsed(); now >= o.nextPeriod {
-		o.nextPeriod = now.Truncate(period) + period
-		o.signatures.startPeriod()
+func (v *poolView) countSigners(bitmaps []protocol.Bitmap) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if now := v.node.Loop.Elapsed(); now >= v.nextPeriod {
+		v.nextPeriod = now.Truncate(period) + period
+		v.signatures.startPeriod()
 	}
-	for host := range o.epoch.Hosts {
-		for checker, end := o.epoch.CheckerRange(host); checker < end; checker++ {
+	for host := range v.epoch.Hosts {
+		for checker, end := v.epoch.CheckerRange(host); checker < end; checker++ {
 			for _, signers := range bitmaps {
-				o.signatures.totals[host] += uint64(signers[checker/8] >> (checker % 8) & 1)
+				v.signatures.totals[host] += uint64(signers[checker/8] >> (checker % 8) & 1)
 			}
 		}
 	}
-	o.signatures.totals[len(o.epoch.Hosts)] += uint64(len(bitmaps))
+	v.signatures.totals[len(v.epoch.Hosts)] += uint64(len(bitmaps))
 }
 
-// HandleReport ignores a report that was not requested.
+// HandleReport ignores a report that was not requested, or that is about another pool.
 func (o *Observer) HandleReport(sender wire.Peer, report *wire.ParticipationReport) {
-	if producer := o.epoch.GetProducerIndex(sender); producer >= 0 && o.isAwaited[producer] {
+	v := o.view.Load()
+	if producer := v.epoch.GetProducerIndex(sender); producer >= 0 && o.isAwaited[producer] && report.PoolNumber == v.epoch.PoolNumber {
 		o.isAwaited[producer] = false
 		o.node.Loop.Go(func() func() {
-			absentHosts := o.storeReport(producer, report)
-			return func() { o.absentHosts, o.absenceExpiry = absentHosts, o.node.Loop.Elapsed()+o.getReportLifetime() }
+			absentHosts := v.storeReport(producer, report)
+			return func() {
+				if o.view.Load() == v {
+					o.absentHosts, o.absenceExpiry = absentHosts, o.node.Loop.Elapsed()+v.getReportLifetime()
+				}
+			}
 		})
 	}
 }
 
 // storeReport runs outside the loop, and returns the next value of Observer.absentHosts.
-func (o *Observer) storeReport(producer int, report *wire.ParticipationReport) protocol.Bitmap {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.reports[producer], o.reportTimes[producer] = report, o.node.Loop.Elapsed()
-	if o.node.Overlay == nil || !o.epoch.IsHost(o.node.Self) {
+func (v *poolView) storeReport(producer int, report *wire.ParticipationReport) protocol.Bitmap {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.reports[producer], v.reportTimes[producer] = report, v.node.Loop.Elapsed()
+	if !v.node.Overlay.HasLeaves() || !isHost(v.node) {
 		return nil
 	}
-	absentHosts, reports := protocol.NewBitmap(len(o.epoch.Hosts)), o.listRecentReports()
-	for host := range o.epoch.Hosts {
+	absentHosts, reports := protocol.NewBitmap(len(v.epoch.Hosts)), v.listRecentReports()
+	for host := range v.epoch.Hosts {
 		if isUnresponsive, _ := reports.isUnresponsive(host); isUnresponsive {
 			absentHosts.Set(uint32(host))
 		}
@@ -149,15 +181,15 @@ func (o *Observer) storeReport(producer int, report *wire.ParticipationReport) p
 	return absentHosts
 }
 
-func (o *Observer) getReportLifetime() time.Duration {
-	return 2 * pollCycle * time.Duration(o.ticksPerPoll)
+func (v *poolView) getReportLifetime() time.Duration {
+	return 2 * pollCycle * time.Duration(v.ticksPerPoll)
 }
 
 // listRecentReports returns a report or nil for each producer. The caller holds the mutex.
-func (o *Observer) listRecentReports() reportSet {
-	reports := make(reportSet, len(o.reports))
-	for producer, report := range o.reports {
-		if o.node.Loop.Elapsed()-o.reportTimes[producer] < o.getReportLifetime() {
+func (v *poolView) listRecentReports() reportSet {
+	reports := make(reportSet, len(v.reports))
+	for producer, report := range v.reports {
+		if v.node.Loop.Elapsed()-v.reportTimes[producer] < v.getReportLifetime() {
 			reports[producer] = report
 		}
 	}
@@ -167,17 +199,19 @@ func (o *Observer) listRecentReports() reportSet {
 // IsReachable implements health.Options.IsReachable for a host. It has a route to a host without a link whether or not
 // that one is running, so there it relies on the producers, which see the votes.
 func (o *Observer) IsReachable(peer wire.Peer) bool {
-	if !o.epoch.IsHost(peer) || o.node.Network.IsConnected(peer) || o.node.Loop.Elapsed() >= o.absenceExpiry {
+	host := o.view.Load().epoch.GetHostIndex(peer)
+	if host < 0 || o.node.Network.IsConnected(peer) || o.node.Loop.Elapsed() >= o.absenceExpiry {
 		return o.node.IsReachable(peer)
 	}
-	return o.node.IsReachable(peer) && !o.absentHosts.Has(uint32(o.epoch.GetHostIndex(peer)))
+	return o.node.IsReachable(peer) && !o.absentHosts.Has(uint32(host))
 }
 
 // GetParticipation implements service.Node.
 func (o *Observer) GetParticipation() api.Participation {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	epoch, counts, reports := o.epoch, o.signatures.getCounts(), o.listRecentReports()
+	v := o.view.Load()
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	epoch, counts, reports := v.epoch, v.signatures.getCounts(), v.listRecentReports()
 	view := api.Participation{CertificateCount: counts.Get(len(epoch.Hosts)), Reporters: []string{}}
 	for producer, report := range reports {
 		if report != nil {

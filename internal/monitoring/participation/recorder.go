@@ -24,6 +24,7 @@ const (
 // sealRecord outlives its block's certification, because with short blocks a healthy, distant host votes several heights late.
 type sealRecord struct {
 	height uint64
+	// voters is indexed by handle.
 	voters protocol.Bitmap
 	// Votes are due once the block is sealed and its parent is final. dueTime is a value of Loop.Elapsed.
 	isDue   bool
@@ -33,7 +34,7 @@ type sealRecord struct {
 // Recorder counts what a producer sees of votes and turns. GetReport is safe for concurrent use, and the other methods run on the loop.
 type Recorder struct {
 	*environment.Environment
-	// epoch is the current one at the start. The counters and reports use its indexes.
+	// epoch follows the current one. The counters and reports use its indexes.
 	epoch *membership.Epoch
 	// isFaulty reports whether a host is unresponsive or a producer is suspected.
 	isFaulty                                                 func(wire.Peer) bool
@@ -58,6 +59,21 @@ func NewRecorder(node *environment.Environment, isFaulty func(wire.Peer) bool) *
 	}
 }
 
+// followMembers keeps the counters of the members that stay. A new host owes no vote on earlier heights.
+func (r *Recorder) followMembers() {
+	epoch := r.GetCurrentEpoch()
+	if epoch.Base == r.epoch.Base {
+		return
+	}
+	hosts, producers := membership.MapIndexes(epoch.HostPeers, r.epoch.GetHostIndex), membership.MapIndexes(epoch.ProducerPeers, r.epoch.GetProducerIndex)
+	r.epoch, r.votedHeights = epoch, membership.Reindex(r.votedHeights, hosts, r.baseHeight)
+	r.votes.reindex(hosts)
+	r.voteDelays.reindex(hosts)
+	for _, counters := range []*window{r.turns, r.missedTurns, r.lateTurns, r.proposals, r.proposalDelays} {
+		counters.reindex(producers)
+	}
+}
+
 func (r *Recorder) findSeal(height uint64) (index int, exists bool) {
 	return slices.BinarySearchFunc(r.recentSeals, height, func(seal sealRecord, height uint64) int { return cmp.Compare(seal.height, height) })
 }
@@ -68,7 +84,7 @@ func (r *Recorder) RecordSeal(height uint64) {
 	if !exists {
 		r.recentSeals = slices.Insert(r.recentSeals, index, sealRecord{})
 	}
-	r.recentSeals[index] = sealRecord{height: height, voters: protocol.NewBitmap(len(r.epoch.Hosts))}
+	r.recentSeals[index] = sealRecord{height: height, voters: protocol.NewBitmap(r.Directory.CountMembers())}
 	r.recentSeals = r.recentSeals[max(0, len(r.recentSeals)-maxSealCount):]
 	r.Advance(r.baseHeight)
 }
@@ -76,6 +92,7 @@ func (r *Recorder) RecordSeal(height uint64) {
 // Advance runs when every lower height than baseHeight has ended. Hosts may sign a block only from then on.
 func (r *Recorder) Advance(baseHeight uint64) {
 	r.baseHeight = baseHeight
+	r.followMembers()
 	if index, exists := r.findSeal(baseHeight); exists && !r.recentSeals[index].isDue {
 		r.recentSeals[index].isDue, r.recentSeals[index].dueTime = true, r.Loop.Elapsed()
 		r.seals.totals[0]++
@@ -83,12 +100,13 @@ func (r *Recorder) Advance(baseHeight uint64) {
 }
 
 // RecordVote counts a host's vote if it is its first one at a recorded height. It may be for another header, if producers sealed two.
-func (r *Recorder) RecordVote(host int, height uint64) {
+func (r *Recorder) RecordVote(voter wire.Peer, height uint64) {
+	host := r.epoch.GetHostIndex(voter)
 	index, exists := r.findSeal(height)
-	if !exists || r.recentSeals[index].voters.Has(uint32(host)) {
+	if !exists || host < 0 || int(voter) >= 8*len(r.recentSeals[index].voters) || r.recentSeals[index].voters.Has(uint32(voter)) {
 		return
 	}
-	r.recentSeals[index].voters.Set(uint32(host))
+	r.recentSeals[index].voters.Set(uint32(voter))
 	r.votedHeights[host] = max(r.votedHeights[host], height)
 	r.votes.totals[host]++
 	r.voteDelays.totals[host] += uint64(r.getDelay(index).Milliseconds())
@@ -102,8 +120,12 @@ func (r *Recorder) getDelay(index int) time.Duration {
 	return r.Loop.Elapsed() - r.recentSeals[index].dueTime
 }
 
-// IsSilent reports whether host's vote on the block after its last one is over absenceTimeout late.
-func (r *Recorder) IsSilent(host int) bool {
+// IsSilent reports whether a host's vote on the block after its last one is over absenceTimeout late.
+func (r *Recorder) IsSilent(peer wire.Peer) bool {
+	host := r.epoch.GetHostIndex(peer)
+	if host < 0 {
+		return false
+	}
 	index, _ := r.findSeal(r.votedHeights[host] + 1)
 	for index < len(r.recentSeals) && !r.recentSeals[index].isDue {
 		index++
@@ -112,7 +134,11 @@ func (r *Recorder) IsSilent(host int) bool {
 }
 
 // RecordTurn counts a round of a finished height.
-func (r *Recorder) RecordTurn(leader int, isMissed bool) {
+func (r *Recorder) RecordTurn(producer wire.Peer, isMissed bool) {
+	leader := r.epoch.GetProducerIndex(producer)
+	if leader < 0 {
+		return
+	}
 	if r.turns.totals[leader]++; isMissed {
 		r.missedTurns.totals[leader]++
 	}
@@ -121,6 +147,9 @@ func (r *Recorder) RecordTurn(leader int, isMissed bool) {
 // RecordProposal counts a proposal that was validated delay after it was due.
 func (r *Recorder) RecordProposal(proposer wire.Peer, delay time.Duration, isLate bool) {
 	leader := r.epoch.GetProducerIndex(proposer)
+	if leader < 0 {
+		return
+	}
 	r.proposalDelays.totals[leader] += uint64(max(delay, 0).Milliseconds())
 	if r.proposals.totals[leader]++; isLate {
 		r.lateTurns.totals[leader]++
@@ -129,6 +158,7 @@ func (r *Recorder) RecordProposal(proposer wire.Peer, delay time.Duration, isLat
 
 // Tick renews the report and forgets old events.
 func (r *Recorder) Tick() {
+	r.followMembers()
 	if r.IsTimerDue(&r.nextReport, reportLifetime) {
 		r.updateReport()
 	}
@@ -150,7 +180,7 @@ func (r *Recorder) updateReport() {
 		return flags
 	}
 	r.report.Store(&wire.ParticipationReport{
-		SealCount: r.seals.getCounts().Get(0), VoteCounts: r.votes.getCounts(), VoteDelaysMS: r.voteDelays.getCounts(),
+		PoolNumber: r.epoch.PoolNumber, SealCount: r.seals.getCounts().Get(0), VoteCounts: r.votes.getCounts(), VoteDelaysMS: r.voteDelays.getCounts(),
 		TurnCounts: r.turns.getCounts(), MissedTurnCounts: r.missedTurns.getCounts(), LateTurnCounts: r.lateTurns.getCounts(),
 		ProposalCounts: r.proposals.getCounts(), ProposalDelaysMS: r.proposalDelays.getCounts(),
 		IsUnresponsive: markFaulty(r.epoch.HostPeers), IsSuspected: markFaulty(r.epoch.ProducerPeers),

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
@@ -36,4 +37,12 @@ func (w *window) getCounts() (counts wire.CounterList) {
 		counts = binary.BigEndian.AppendUint64(counts, w.totals[index]-oldest)
 	}
 	return counts
+}
+
+// reindex gives each counter the history of the one at its element of previousIndexes, or none for -1.
+func (w *window) reindex(previousIndexes []int) {
+	w.totals = membership.Reindex(w.totals, previousIndexes, 0)
+	for index, snapshot := range w.snapshots {
+		w.snapshots[index] = membership.Reindex(snapshot, previousIndexes, 0)
+	}
 }

@@ -18,8 +18,8 @@ const (
 
 type observedHeader struct {
 	sealed *protocol.SealedHeader
-	// votes is indexed by host.
-	votes map[int]*hostVotes
+	// votes is keyed by the host's node key, because two headers of one height can have different pools.
+	votes map[protocol.PublicKey]*hostVotes
 }
 
 type listKey struct {
@@ -61,7 +61,7 @@ func (g *Gossip) observeHeader(sealed *protocol.SealedHeader) (*observedHeader, 
 	if index := slices.IndexFunc(headers, isSameInstance); index >= 0 {
 		g.proposeEvidence(&protocol.Evidence{Kind: protocol.EvidenceDoubleSeal, Headers: [2]protocol.SealedHeader{*headers[index].sealed, *sealed}})
 	}
-	added := &observedHeader{sealed: sealed, votes: map[int]*hostVotes{}}
+	added := &observedHeader{sealed: sealed, votes: map[protocol.PublicKey]*hostVotes{}}
 	g.detector.heights.Add(sealed.Header.Height, append(headers, added))
 	return added, headers
 }

@@ -29,7 +29,7 @@ func (h *hostVotes) isCovered(vote *protocol.Vote) bool {
 	return !slices.ContainsFunc(vote.Checkers, func(checker uint32) bool { return !h.isProven[checker] })
 }
 
-func (h *observedHeader) getVotes(host int) *hostVotes {
+func (h *observedHeader) getVotes(host protocol.PublicKey) *hostVotes {
 	if h.votes[host] == nil {
 		h.votes[host] = &hostVotes{}
 	}
@@ -50,16 +50,16 @@ func (g *Gossip) ObserveVote(sealed *protocol.SealedHeader, vote *protocol.Vote)
 	if header == nil || epoch.CheckVoteFields(vote) != nil {
 		return true
 	}
-	host := epoch.FindHost(vote.Checkers[0])
-	votes := header.getVotes(host)
+	host := &epoch.Hosts[epoch.FindHost(vote.Checkers[0])]
+	votes := header.getVotes(host.NodeKey)
 	if votes.isCovered(vote) || slices.ContainsFunc(votes.received, func(earlier *protocol.Vote) bool { return isSameVote(earlier, vote) }) {
 		return true
 	}
-	if len(votes.received) == baseVoteLimit+votesPerChecker*int(min(epoch.Hosts[host].CheckerCount, maxCountedCheckers)) {
+	if len(votes.received) == baseVoteLimit+votesPerChecker*int(min(host.CheckerCount, maxCountedCheckers)) {
 		return false
 	}
 	votes.received = append(votes.received, vote)
-	g.verifyConflictingVotes(sealed, host)
+	g.verifyConflictingVotes(sealed, host.NodeKey)
 	return true
 }
 
@@ -69,12 +69,12 @@ func (g *Gossip) ObserveVerifiedVote(sealed *protocol.SealedHeader, vote *protoc
 	for _, checker := range vote.Checkers {
 		if host := epoch.FindHost(checker); host != previous {
 			previous = host
-			g.observeHostVote(sealed, host, vote)
+			g.observeHostVote(sealed, epoch.Hosts[host].NodeKey, vote)
 		}
 	}
 }
 
-func (g *Gossip) observeHostVote(sealed *protocol.SealedHeader, host int, vote *protocol.Vote) {
+func (g *Gossip) observeHostVote(sealed *protocol.SealedHeader, host protocol.PublicKey, vote *protocol.Vote) {
 	header, headers := g.observeHeader(sealed)
 	if header == nil {
 		return
@@ -97,7 +97,7 @@ func (g *Gossip) observeHostVote(sealed *protocol.SealedHeader, host int, vote *
 			evidence := &protocol.Evidence{
 				Kind: protocol.EvidenceDoubleVote, Headers: [2]protocol.SealedHeader{*other.sealed, *sealed}, Votes: [2]protocol.Vote{*earlier, *vote},
 			}
-			if len(evidence.GuiltyCheckers()) > 0 {
+			if len(g.options.Chain.ListGuiltyCheckers(evidence)) > 0 {
 				g.proposeEvidence(evidence)
 				break
 			}
@@ -108,7 +108,7 @@ func (g *Gossip) observeHostVote(sealed *protocol.SealedHeader, host int, vote *
 
 // verifyConflictingVotes verifies the host's received votes at the height of sealed, if they are for several headers.
 // An honest host's never are.
-func (g *Gossip) verifyConflictingVotes(sealed *protocol.SealedHeader, host int) {
+func (g *Gossip) verifyConflictingVotes(sealed *protocol.SealedHeader, host protocol.PublicKey) {
 	headers, _ := g.detector.heights.Get(sealed.Header.Height)
 	if !slices.ContainsFunc(headers, func(other *observedHeader) bool {
 		return other.votes[host] != nil && other.sealed.Header != sealed.Header

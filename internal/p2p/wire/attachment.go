@@ -25,7 +25,7 @@ type AttachmentOffer struct {
 	HasCapacity bool
 }
 
-// Attachment is a leaf's choice of its active host. It names hosts by their index in the current epoch.
+// Attachment is a leaf's choice of its active host. Its signature covers no index, so it stays valid when the pool changes.
 type Attachment struct {
 	_    struct{} `cbor:",toarray"`
 	Leaf uint32
@@ -39,6 +39,8 @@ type Attachment struct {
 // Attachments goes from a leaf to its active host, with one element, and from an active host to every producer, with
 // those of all its leaves. A leaf that leaves its active host tells that host and the producers.
 type Attachments struct {
+	// PoolNumber names the pool of the host indexes.
+	PoolNumber  uint64
 	Attachments []Attachment
 }
 

@@ -17,7 +17,9 @@ type ParticipationRequest struct{}
 
 // ParticipationReport is what a producer claims to have seen recently. Each list is indexed by host or by producer.
 type ParticipationReport struct {
-	SealCount uint64
+	// PoolNumber names the pool of the host indexes.
+	PoolNumber uint64
+	SealCount  uint64
 	// VoteDelaysMS and ProposalDelaysMS are sums.
 	VoteCounts, VoteDelaysMS                     CounterList
 	TurnCounts, MissedTurnCounts, LateTurnCounts CounterList

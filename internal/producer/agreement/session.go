@@ -148,10 +148,10 @@ func (s *Session) SetSealed(sealed *protocol.SealedHeader) {
 		s.options.Liveness.ObserveSeal(s.Epoch.ProducerPeers[s.GetLeaderIndex(0)], max(s.Loop.Elapsed()-s.dueTime, 0))
 	}
 	for _, index := range liveness.ListSkippedProducers(s.Epoch, s.Height, s.Schedule) {
-		s.options.Recorder.RecordTurn(index, true)
+		s.options.Recorder.RecordTurn(s.Epoch.ProducerPeers[index], true)
 	}
 	for round := range lastRound + 1 {
-		s.options.Recorder.RecordTurn(s.GetLeaderIndex(round), round < lastRound)
+		s.options.Recorder.RecordTurn(s.Epoch.ProducerPeers[s.GetLeaderIndex(round)], round < lastRound)
 	}
 }
 

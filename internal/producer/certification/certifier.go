@@ -53,7 +53,7 @@ type Options struct {
 // Certifier holds the sealed headers of the recent heights. Its methods run on the loop.
 type Certifier struct {
 	Options
-	// epoch is the current one at the start. responsiveness and Recorder use its host indexes.
+	// epoch follows the current one. responsiveness uses its host indexes.
 	epoch          *membership.Epoch
 	distributor    *relay.Distributor
 	verifier       *aggregator.Verifier
@@ -105,7 +105,7 @@ func New(options Options) *Certifier {
 	c := &Certifier{
 		Options: options, epoch: epoch, verifier: aggregator.NewVerifier(options.Loop, options.Chain, options.WorkerCount),
 		responsiveness: aggregator.NewResponsiveness(len(epoch.Hosts)), early: instance.NewEarlyMessages(options.Environment),
-		attachments:      newAttachmentTable(options.Environment, epoch),
+		attachments:      newAttachmentTable(options.Environment),
 		fallbackRequests: options.NewCounter("leaf_fallbacks", "Requests to a leaf for a vote that its active host had not delivered in time."),
 		assignedLeaves:   options.NewGauge("assigned_leaves", "Leaves that vote through their active host on the latest block."),
 		backupRequests:   options.NewCounter("backup_requests", "Backup committees that this producer requested."),
@@ -114,18 +114,31 @@ func New(options Options) *Certifier {
 	c.distributor = relay.NewDistributor(relay.Options{
 		Chain: c.Chain, Directory: c.Directory, Self: c.Self, Loop: c.Loop, Network: c.Network, Random: c.Random, Overlay: c.Overlay,
 	}, c.Relay, c.IsResponsive)
-	for _, peer := range epoch.HostPeers {
-		c.SetConnected(peer, c.Network.IsConnected(peer))
-	}
+	c.readConnections()
 	promauto.With(c.Metrics).NewCounterFunc(prometheus.CounterOpts{
 		Name: c.MetricPrefix + "relay_resent_shards_total", Help: "Shards that hosts pulled from this producer, counted once for each host.",
 	}, func() float64 { return float64(c.resentShardCount.Load()) })
 	return c
 }
 
+func (c *Certifier) readConnections() {
+	for _, peer := range c.epoch.HostPeers {
+		c.SetConnected(peer, c.Network.IsConnected(peer))
+	}
+}
+
+// followMembers keeps the responsiveness of the hosts that stay in the pool.
+func (c *Certifier) followMembers() {
+	if epoch := c.GetCurrentEpoch(); epoch.Base != c.epoch.Base {
+		c.epoch, c.responsiveness = epoch, c.responsiveness.Reindex(membership.MapIndexes(epoch.HostPeers, c.epoch.GetHostIndex))
+		c.readConnections()
+	}
+}
+
 // Advance runs when the instance of height becomes the base. It forgets the sealed headers of old heights.
 func (c *Certifier) Advance(height uint64) {
 	c.height = height
+	c.followMembers()
 	c.Recorder.Advance(height)
 	for _, block := range c.sealedBlocks {
 		if block.instance != nil && block.sealed.Header.Height == height {
@@ -193,12 +206,15 @@ func (c *Certifier) AddSeal(sealed *protocol.SealedHeader, open *instance.Instan
 func (c *Certifier) startAggregation(block *sealedBlock) {
 	open, startTime := block.instance, c.Loop.Now()
 	block.void, block.verifier = open.Void, c.verifier.ForEpoch(block.epoch.Epoch)
-	first := c.findRequested(open)
-	if first == nil && block.epoch.Base == c.epoch.Base {
-		block.assignment = c.attachments.assignLeaves(func(host int) bool { return c.isUsableActiveHost(block, host) })
+	c.followMembers()
+	first, responsiveness := c.findRequested(open), c.responsiveness
+	if block.epoch.Base != c.epoch.Base { // The producer is catching up.
+		responsiveness = aggregator.NewResponsiveness(len(block.epoch.Hosts))
+	} else if first == nil {
+		block.assignment = c.attachments.assignLeaves(block.epoch, func(host int) bool { return c.isUsableActiveHost(block, host) })
 	}
 	block.aggregator = aggregator.New(aggregator.Config{
-		Verifier: block.verifier, Responsiveness: c.responsiveness, Sealed: block.sealed, Committees: block.committees,
+		Verifier: block.verifier, Responsiveness: responsiveness, Sealed: block.sealed, Committees: block.committees,
 		Assignment: block.assignment, DisablePrediction: c.DisableBackupPrediction,
 		OnCertificate: func(certificate *protocol.Certificate) {
 			c.votingTime = c.Loop.Now().Sub(startTime)
@@ -257,7 +273,7 @@ func (c *Certifier) HandleMessage(sender wire.Peer, message wire.Message) bool {
 	case *wire.AggregateVoidVote:
 		c.handleVoidAggregate(sender, message)
 	case *wire.Attachments:
-		c.attachments.handleReport(sender, message.Attachments)
+		c.attachments.handleReport(sender, message)
 	case *wire.SealedBlockRequest:
 		// A host takes the answer as a request for votes.
 		if block := c.findSealedBlock(message.HeaderHash); block != nil && block.isRequested() {
@@ -280,7 +296,9 @@ func (c *Certifier) handleHostMessage(sender wire.Peer, message wire.Message) {
 
 // SetConnected records the state of the connection to a host. A leaf needs none, and is judged by its votes alone.
 func (c *Certifier) SetConnected(host wire.Peer, isConnected bool) {
-	c.responsiveness.SetConnected(c.epoch.GetHostIndex(host), isConnected || c.Overlay.IsLeaf(host))
+	if index := c.epoch.GetHostIndex(host); index >= 0 {
+		c.responsiveness.SetConnected(index, isConnected || c.Overlay.IsLeaf(host))
+	}
 }
 
 // GetSealedBlock returns the message that announces the first seal of an open instance, or nil if this producer has
@@ -294,6 +312,7 @@ func (c *Certifier) GetSealedBlock(open *instance.Instance, minAge time.Duration
 
 // Tick repeats the vote requests and writes the votes that are due.
 func (c *Certifier) Tick() {
+	c.followMembers()
 	for _, block := range c.sealedBlocks {
 		c.repeatVoteRequestIfDue(block)
 	}
@@ -306,7 +325,7 @@ func (c *Certifier) IsAbsent(peer wire.Peer) bool {
 	if c.Directory.IsProducer(peer) {
 		return c.Liveness.IsSuspected(peer)
 	}
-	return !c.IsReachable(peer) || c.Recorder.IsSilent(c.epoch.GetHostIndex(peer))
+	return !c.IsReachable(peer) || c.Recorder.IsSilent(peer)
 }
 
 // IsResponsive reports whether a producer or host is believed to be working.
@@ -316,5 +335,5 @@ func (c *Certifier) IsResponsive(peer wire.Peer) bool {
 	}
 	host, block := c.epoch.GetHostIndex(peer), c.requested
 	// The backups of the block during which hosts fail must not be relayed through those hosts.
-	return c.responsiveness.IsResponsive(host) && (block == nil || block.instance == nil || !block.aggregator.IsOverdue(host))
+	return host >= 0 && c.responsiveness.IsResponsive(host) && (block == nil || block.instance == nil || block.epoch.Base != c.epoch.Base || !block.aggregator.IsOverdue(host))
 }

@@ -41,7 +41,8 @@ func (d *delegation) awaitsAggregate(host int) bool {
 
 // isUsableActiveHost reports whether host may be assigned its leaves.
 func (c *Certifier) isUsableActiveHost(block *sealedBlock, host int) bool {
-	return c.Network.IsConnected(c.epoch.HostPeers[host]) && !c.Recorder.IsSilent(host) && !block.verifier.IsSuspect(host)
+	peer := block.epoch.HostPeers[host]
+	return c.Network.IsConnected(peer) && !c.Recorder.IsSilent(peer) && !block.verifier.IsSuspect(host)
 }
 
 // startDelegation tells each active host its leaves, and starts the timers of the fallback.
@@ -115,8 +116,9 @@ func (c *Certifier) broadcastRequest(block *sealedBlock, hosts []wire.Peer, isLe
 
 // BroadcastCertificate sends certificate to the hosts whose home is this producer, and to their leaves.
 func (c *Certifier) BroadcastCertificate(certificate *protocol.Certificate) {
+	epoch := c.Directory.GetChildEpoch(&certificate.Header)
 	c.BroadcastDelegated(pool.Delegation{
-		Epoch: c.epoch, Assignment: c.attachments.assignment,
+		Epoch: epoch, Assignment: c.attachments.getAssignment(epoch),
 		BuildMessage: func(isDelegated bool) wire.Message {
 			return &wire.Final{Certificate: *certificate, IsDelegated: isDelegated}
 		},
@@ -125,16 +127,18 @@ func (c *Certifier) BroadcastCertificate(certificate *protocol.Certificate) {
 
 // handleAggregate ignores an aggregate that does not fit the assignment, which may date from before this producer's start.
 func (c *Certifier) handleAggregate(sender wire.Peer, message *wire.AggregateVote) {
-	activeHost, vote, block, assignment := c.epoch.GetHostIndex(sender), &message.Vote, c.findSealedBlock(message.Vote.HeaderHash), c.attachments.assignment
+	epoch, vote, block := c.epoch, &message.Vote, c.findSealedBlock(message.Vote.HeaderHash)
+	assignment := c.attachments.getAssignment(epoch)
 	if block != nil {
-		assignment = block.assignment
+		epoch, assignment = block.epoch, block.assignment
 	}
+	activeHost := epoch.GetHostIndex(sender)
 	hosts, err := assignment.ListSigners(activeHost, vote)
 	if err != nil {
 		return
 	}
 	for _, host := range hosts {
-		c.Recorder.RecordVote(host, message.Height)
+		c.Recorder.RecordVote(epoch.HostPeers[host], message.Height)
 	}
 	if block == nil {
 		return

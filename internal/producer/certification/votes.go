@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -57,17 +58,28 @@ func (r *voteRecord) add(host, checkerCount int, vote *protocol.Vote) bool {
 	return true
 }
 
-func (c *Certifier) handleVote(sender wire.Peer, message *wire.Vote) {
-	epoch, vote := c.GetCurrentEpoch(), &message.Vote
+// findVoteEpoch returns the epoch of the voted block. Near a boundary, a vote for an unknown one may be of either pool.
+func (c *Certifier) findVoteEpoch(sender wire.Peer, vote *protocol.Vote) *membership.Epoch {
 	if known := c.findSealedBlock(vote.HeaderHash); known != nil {
-		epoch = known.epoch
+		return known.epoch
 	}
+	current := c.GetCurrentEpoch()
+	for _, epoch := range []*membership.Epoch{c.Directory.GetLatestEpoch(), c.Directory.GetEpoch(max(current.FirstNumber, 1) - 1)} {
+		if epoch.Base != current.Base && aggregator.CheckOwnership(epoch.Epoch, epoch.GetHostIndex(sender), vote) == nil {
+			return epoch
+		}
+	}
+	return current
+}
+
+func (c *Certifier) handleVote(sender wire.Peer, message *wire.Vote) {
+	epoch, vote := c.findVoteEpoch(sender, &message.Vote), &message.Vote
 	host := epoch.GetHostIndex(sender)
 	if err := aggregator.CheckOwnership(epoch.Epoch, host, vote); err != nil {
 		c.ReportInvalidMessage(sender, err)
 		return
 	}
-	c.Recorder.RecordVote(c.epoch.GetHostIndex(sender), message.Height)
+	c.Recorder.RecordVote(sender, message.Height)
 	block := c.findVotedBlock(sender, message.Height, vote.HeaderHash, message)
 	if block == nil {
 		return

@@ -94,7 +94,7 @@ func (s *findingSet) addEvidence(evidence *protocol.Evidence) {
 	if evidence.Headers[0].Header.Height == 0 {
 		epoch = s.chain.GetListEpoch(evidence.Lists[0].Slot)
 	}
-	for _, checker := range evidence.GuiltyCheckers() {
+	for _, checker := range s.chain.ListGuiltyCheckers(evidence) {
 		culprits = append(culprits, epoch.Hosts[epoch.FindHost(checker)].Name)
 	}
 	for _, culprit := range slices.Compact(culprits) {
