@@ -30,6 +30,7 @@ const (
 	CodeTooLarge          ErrorCode = "too_large"           // 413
 	CodeInvalidTransfer   ErrorCode = "invalid_transfer"    // 422: fails the stateless checks
 	CodeInvalidFraudProof ErrorCode = "invalid_fraud_proof" // 422
+	CodeInvalidNotice     ErrorCode = "invalid_notice"      // 422
 	CodeUnknownSender     ErrorCode = "unknown_sender"      // 422
 	CodeExpired           ErrorCode = "expired"             // 422
 	CodeOverloaded        ErrorCode = "overloaded"          // 429
@@ -50,6 +51,7 @@ var statusesByCode = map[ErrorCode]int{
 	CodeTooLarge:          http.StatusRequestEntityTooLarge,
 	CodeInvalidTransfer:   http.StatusUnprocessableEntity,
 	CodeInvalidFraudProof: http.StatusUnprocessableEntity,
+	CodeInvalidNotice:     http.StatusUnprocessableEntity,
 	CodeUnknownSender:     http.StatusUnprocessableEntity,
 	CodeExpired:           http.StatusUnprocessableEntity,
 	CodeOverloaded:        http.StatusTooManyRequests,

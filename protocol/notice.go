@@ -56,6 +56,22 @@ func (n *Notice) transcode(c *codec) {
 	}
 }
 
+// MaxNoticeListCount bounds a NoticeList.
+const MaxNoticeListCount = 1024
+
+// NoticeList is a list of notices that encodes as one value: a count, then each notice.
+type NoticeList []Notice
+
+func (l *NoticeList) transcode(c *codec) {
+	codeList(c, (*[]Notice)(l), MaxNoticeListCount, 1+8+len(Ed25519Signature{}), (*Notice).transcode)
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (l *NoticeList) MarshalBinary() ([]byte, error) { return Encode(l), nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (l *NoticeList) UnmarshalBinary(data []byte) error { return Decode(data, l) }
+
 // NewExitNotice returns the owner's exit of the bond with bondID.
 func NewExitNotice(chainID Hash, bondID uint64, ownerKey PrivateKey) *Notice {
 	return &Notice{Kind: NoticeExit, BondID: bondID, Signature: ownerKey.Sign(buildExitMessage(chainID, bondID))}
@@ -103,20 +119,28 @@ func VerifyNotice(chain *Chain, table *BondTable, notice *Notice) ([]uint32, err
 
 func verifyBondNotice(chainID Hash, table *BondTable, notice *Notice) ([]uint32, error) {
 	for index := range table.Bonds {
-		bond := &table.Bonds[index]
-		if bond.ID != notice.BondID {
-			continue
+		if bond := &table.Bonds[index]; bond.ID == notice.BondID {
+			if err := bond.VerifyNotice(chainID, notice); err != nil {
+				return nil, err
+			}
+			return []uint32{uint32(index)}, nil
 		}
-		isApplicable, key, message := bond.CanExit(), bond.OwnerKey, buildExitMessage(chainID, bond.ID)
-		if notice.Kind == NoticeHeartbeat {
-			isApplicable, key, message = bond.IsSuspected(), bond.NodeKey, buildHeartbeatMessage(chainID, bond)
-		}
-		if !isApplicable || !key.Verify(message, notice.Signature) {
-			return nil, newInvalidError("the notice does not change bond %d, or is not signed by key %x", bond.ID, key)
-		}
-		return []uint32{uint32(index)}, nil
 	}
 	return nil, newInvalidError("the table has no bond %d", notice.BondID)
+}
+
+// VerifyNotice checks that an exit or a heartbeat with the bond's ID changes the bond.
+func (b *Bond) VerifyNotice(chainID Hash, notice *Notice) error {
+	isApplicable, key, message := b.CanExit(), b.OwnerKey, buildExitMessage(chainID, b.ID)
+	if notice.Kind == NoticeHeartbeat {
+		isApplicable, key, message = b.IsSuspected(), b.NodeKey, buildHeartbeatMessage(chainID, b)
+	}
+	if !isApplicable {
+		return newInvalidError("the notice does not change bond %d", b.ID)
+	} else if !key.Verify(message, notice.Signature) {
+		return newInvalidError("the notice for bond %d is not signed by key %x", b.ID, key)
+	}
+	return nil
 }
 
 // verifyDoubleVote returns the keys that signed both votes. The votes' epochs may give one index to different keys.

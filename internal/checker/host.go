@@ -24,6 +24,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/consensus/liststore"
+	"github.com/sitarapay/bucketchain/internal/consensus/notices"
 	"github.com/sitarapay/bucketchain/internal/monitoring/health"
 	"github.com/sitarapay/bucketchain/internal/monitoring/participation"
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
@@ -47,6 +48,7 @@ type Host struct {
 
 	finality    *finality.Tracker
 	epochs      *epochs.Follower
+	notices     *notices.Exchange
 	approver    *approval.Approver
 	health      *health.Monitor
 	signer      *signer.Signer
@@ -181,7 +183,10 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 			return records.FindRecord(wire.RecordKey{Kind: wire.KindDoubleSeal, Height: height}) != nil
 		},
 	})
-	h.approver = approval.New(approval.Options{Environment: e, Epochs: h.epochs, SignApproval: h.signer.SignApproval})
+	h.notices = notices.New(notices.Options{Environment: e, Records: records})
+	h.approver = approval.New(approval.Options{
+		Environment: e, Epochs: h.epochs, Notices: h.notices, NodeKey: h.options.NodeKey, HasCheckerKey: h.signer.HasCheckerKey, SignApproval: h.signer.SignApproval,
+	})
 	h.surveyor = recovery.NewSurveyor(h.recovery, recovery.SurveyorOptions{Lists: h.lists.Store, NewBudget: newBudget, WorkerCount: h.options.WorkerCount, OnAnswers: h.advance})
 }
 
@@ -229,6 +234,7 @@ func (h *Host) tick() {
 	h.relay.Homes.Tick()
 	h.attachment.Tick()
 	h.epochs.Tick()
+	h.notices.Tick()
 	h.approver.Tick()
 	h.recovery.Tick()
 	h.surveyor.Tick()
@@ -269,7 +275,7 @@ func (h *Host) HandleMessage(sender wire.Peer, message wire.Message) {
 func (h *Host) routeMessage(sender wire.Peer, message wire.Message) {
 	if h.fatalErr != nil || h.attachment.HandleMessage(sender, message) || h.relay.HandleMessage(sender, message) ||
 		h.gossip.HandleMessage(sender, message) || h.lists.HandleMessage(sender, message) ||
-		h.environment.HandleSumMessage(sender, message) || h.surveyor.HandleMessage(sender, message) || h.epochs.HandleMessage(sender, message) {
+		h.environment.HandleSumMessage(sender, message) || h.surveyor.HandleMessage(sender, message) || h.epochs.HandleMessage(sender, message) || h.notices.HandleMessage(sender, message) {
 		return
 	}
 	switch message := message.(type) {
@@ -323,6 +329,7 @@ func (h *Host) HandleConnect(peer wire.Peer) {
 	h.attachment.HandleConnect(peer)
 	h.gossip.HandleConnect(peer)
 	h.finality.SendEvidence(peer)
+	h.notices.Compare(peer)
 	if h.environment.Directory.IsProducer(peer) {
 		h.voter.ResendSignatures(peer)
 	} else {

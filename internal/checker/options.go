@@ -30,7 +30,7 @@ type Options struct {
 	Directory *membership.Directory
 	// Index is the host's index in the genesis.
 	Index int
-	// NodeKey is needed only on a leaf, whose attachments it signs.
+	// NodeKey signs heartbeats, and a leaf's attachments.
 	NodeKey protocol.PrivateKey
 	Keys    protocol.CheckerKeys
 	Loop    eventloop.Loop

@@ -85,6 +85,11 @@ func (h *Host) SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudErro
 	return h.gossip.SubmitFraudProof(proof)
 }
 
+// SubmitNotices implements service.Node.
+func (h *Host) SubmitNotices(submitted []protocol.Notice) error {
+	return h.notices.SubmitNotices(submitted)
+}
+
 // WatchChanges implements service.Checker.
 func (h *Host) WatchChanges() <-chan struct{} { return h.lists.WatchChanges() }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/consensus/notices"
 	"github.com/sitarapay/bucketchain/internal/monitoring/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/serving/service"
@@ -121,4 +122,15 @@ func (g *Gateway) SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudE
 		return nil, api.NewError(api.CodeNotReady, "the proof is valid and stored, but no upstream has taken it")
 	}
 	return fraud, nil
+}
+
+// SubmitNotices implements service.Node. It fails unless an upstream has taken the notices.
+func (g *Gateway) SubmitNotices(submitted []protocol.Notice) error {
+	if err := notices.VerifySubmission(g.options.Records.Epochs.GetLatest(), submitted); err != nil {
+		return err
+	}
+	if !g.options.Upstreams.ForwardNotices(submitted) {
+		return api.NewError(api.CodeNotReady, "the notices are valid, but no upstream has taken them")
+	}
+	return nil
 }

@@ -11,7 +11,8 @@ import (
 func (p *Producer) HandleMessage(sender wire.Peer, message wire.Message) {
 	p.lastHeard[sender] = p.node.Uptime
 	if p.gossip.HandleMessage(sender, message) || p.node.Loop.IsClosed() || p.certifier.HandleMessage(sender, message) || p.lists.HandleMessage(sender, message) ||
-		p.node.HandleSumMessage(sender, message) || p.surveys.HandleMessage(sender, message) || p.epochs.HandleMessage(sender, message) || p.updates.HandleMessage(sender, message) {
+		p.node.HandleSumMessage(sender, message) || p.surveys.HandleMessage(sender, message) || p.epochs.HandleMessage(sender, message) || p.updates.HandleMessage(sender, message) ||
+		p.notices.HandleMessage(sender, message) {
 		return
 	}
 	switch message := message.(type) {
@@ -87,6 +88,7 @@ func (p *Producer) handleInstanceMessage(sender wire.Peer, instanceID protocol.I
 func (p *Producer) HandleConnect(peer wire.Peer) {
 	p.gossip.HandleConnect(peer)
 	p.tracker.SendEvidence(peer)
+	p.notices.Compare(peer)
 	switch {
 	case p.node.Loop.IsClosed():
 	case p.node.Directory.IsProducer(peer):

@@ -11,6 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
+	"github.com/sitarapay/bucketchain/internal/consensus/notices"
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/blocksync"
@@ -57,6 +58,7 @@ type Producer struct {
 
 	tracker    *finality.Tracker
 	epochs     *epochs.Follower
+	notices    *notices.Exchange
 	updates    *updates.Proposer
 	gossip     *gossip.Gossip
 	liveness   *liveness.Table
@@ -204,7 +206,8 @@ func (p *Producer) createProposer() (err error) {
 		DisableBackupPrediction: settings.DisableBackupPrediction, Relay: settings.Relay, GetListSet: p.lists.GetListSet,
 		OnCertificate: p.handleOwnCertificate, OnVoid: p.tracker.AcceptVoid,
 	})
-	p.updates = updates.New(updates.Options{Environment: node, Epochs: p.epochs, Ledger: p.Ledger})
+	p.notices = notices.New(notices.Options{Environment: node, Records: options.Records})
+	p.updates = updates.New(updates.Options{Environment: node, Epochs: p.epochs, Notices: p.notices, Ledger: p.Ledger, IsAbsent: p.isAbsent})
 	p.announcer = newAnnouncer(node, p.certifier)
 	void, err := p.Ledger.Store.GetVoid()
 	if err != nil {
@@ -280,6 +283,7 @@ func (p *Producer) tick() {
 	}
 	p.clock.Tick()
 	p.epochs.Tick()
+	p.notices.Tick()
 	p.updates.Tick()
 	p.probeHostsIfDue()
 	p.admission.Tick()
@@ -314,6 +318,11 @@ func (p *Producer) AnswerGateway(request wire.Message) (wire.Message, error) {
 // SubmitFraudProof implements service.Node.
 func (p *Producer) SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudError, error) {
 	return p.gossip.SubmitFraudProof(proof)
+}
+
+// SubmitNotices implements service.Node.
+func (p *Producer) SubmitNotices(submitted []protocol.Notice) error {
+	return p.notices.SubmitNotices(submitted)
 }
 
 func (p *Producer) handleAlarm(reason string) { p.halt("alarm: " + reason) }

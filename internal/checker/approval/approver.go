@@ -1,4 +1,5 @@
-// Package approval is a host's part in ending an epoch: it signs the updates that it has checked and synced.
+// Package approval is a host's part in ending an epoch: it signs the updates that it has checked and synced, and answers
+// the suspicions of its bonds.
 package approval
 
 import (
@@ -10,6 +11,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
+	"github.com/sitarapay/bucketchain/internal/consensus/notices"
 	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -21,7 +23,11 @@ const connectedPeriodCount = 2
 // Options are an Approver's dependencies.
 type Options struct {
 	*environment.Environment
-	Epochs *epochs.Follower
+	Epochs  *epochs.Follower
+	Notices *notices.Exchange
+	// NodeKey signs the heartbeats of the bonds for which HasCheckerKey holds.
+	NodeKey       protocol.PrivateKey
+	HasCheckerKey func(protocol.BLSKey) bool
 	// SignApproval signs an epoch hash for all of the host's checkers, unless the host has stopped signing.
 	SignApproval func(epochHash protocol.Hash, done func(protocol.Signature))
 }
@@ -31,6 +37,8 @@ type Approver struct {
 	Options
 	// isolatedTime is the last value of Loop.Elapsed at which the host had no connection to another host, or started.
 	isolatedTime time.Duration
+	// heartbeatEpochIndex is the last epoch whose suspicions the host has answered.
+	heartbeatEpochIndex uint64
 	// answers holds the signature of each producer's latest approved update.
 	answers       map[wire.Peer]*pool.SignedAnswer
 	approvalCount prometheus.Counter
@@ -44,8 +52,9 @@ func New(options Options) *Approver {
 	}
 }
 
-// Tick follows whether the host can hear other hosts. Producers alone might relay no notice.
+// Tick sends the heartbeats that are due, and follows whether the host can hear other hosts. Producers alone might relay no notice.
 func (a *Approver) Tick() {
+	a.sendHeartbeats()
 	isOnlyMeshHost := !slices.ContainsFunc(a.NeighborHosts, func(peer wire.Peer) bool { return peer != a.Self && !a.Overlay.IsLeaf(peer) })
 	if !isOnlyMeshHost && !slices.ContainsFunc(a.NeighborHosts, a.Network.IsConnected) {
 		a.isolatedTime = a.Loop.Elapsed()
@@ -60,14 +69,16 @@ func (a *Approver) HandleProposal(sender wire.Peer, update *protocol.Update, rou
 		return
 	}
 	// The clock is read on arrival, so that the duration of the check does not count.
-	gracePeriod := configuration.GetGracePeriod()
+	gracePeriod, arrivalTime := configuration.GetGracePeriod(), a.Loop.Elapsed()
 	isTimely := a.Loop.Now().Sub(time.UnixMilli(int64(update.TimestampMS))).Abs() <= gracePeriod
-	isInformed := a.Loop.Elapsed() >= a.isolatedTime+connectedPeriodCount*gracePeriod
+	isInformed := arrivalTime >= a.isolatedTime+connectedPeriodCount*gracePeriod
 	a.Epochs.CheckUpdate(sender, update, func(hash protocol.Hash) {
 		message := protocol.BuildApprovalMessage(a.Chain.ID, hash)
 		if answer := a.answers[sender]; answer != nil && bytes.Equal(answer.Message, message) {
 			a.SendSignature(answer, sender, route)
-		} else if isTimely && isInformed && !changesMembers(update) {
+		} else if err := a.Notices.CheckUpdate(sender, update, arrivalTime); err != nil {
+			a.Logger.Debug("not approving an update yet", "producer", a.Directory.GetMember(sender).Name, "reason", err)
+		} else if isTimely && isInformed {
 			a.SignApproval(hash, func(signature protocol.Signature) {
 				a.answers[sender] = pool.NewSignedAnswer(a.Directory.GetLatestEpoch(), &wire.UpdateSignature{EpochHash: hash, Signature: signature}, message, signature)
 				a.SendSignature(a.answers[sender], sender, route)
@@ -75,11 +86,4 @@ func (a *Approver) HandleProposal(sender wire.Peer, update *protocol.Update, rou
 			})
 		}
 	})
-}
-
-// changesMembers reports whether update needs notices, which nodes do not exchange yet. None backs an exit, a heartbeat,
-// evidence or a configuration, and a suspected bond could not send its heartbeat.
-func changesMembers(update *protocol.Update) bool {
-	isSet := func(bits byte) bool { return bits != 0 }
-	return update.Configuration != nil || slices.ContainsFunc(slices.Concat(update.Exiting, update.Alive, update.Guilty, update.Suspected), isSet)
 }

@@ -2,13 +2,16 @@ package approval_test
 
 import (
 	"log/slog"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/checker/approval"
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
-	"github.com/sitarapay/bucketchain/internal/ledger/epochstore"
+	"github.com/sitarapay/bucketchain/internal/consensus/notices"
+	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -25,83 +28,135 @@ type network struct {
 	answerCount  int
 }
 
-func (n *network) Send(wire.Message, ...wire.Peer) { n.answerCount++ }
+func (n *network) Send(message wire.Message, _ ...wire.Peer) {
+	if _, isAnswer := message.(*wire.UpdateSignature); isAnswer {
+		n.answerCount++
+	}
+}
+
 func (n *network) IsConnected(peer wire.Peer) bool {
 	return peer < self || peer > self && n.hasHostLinks
 }
 
-func TestHostApprovesOnlyATimelyUpdateThatNeedsNoNotice(t *testing.T) {
+const gracePeriod = 2 * time.Second
+
+// newHistory returns a chain in epoch 2. Its table ends with a deposit's waiting bond, and suspects the bonds 0, 1 and 10.
+// The host self runs the checkers 0 to 9.
+func newHistory() *testchain.History {
 	options := testchain.NewOptions()
-	options.EpochDuration = 48 * time.Second
-	history, gracePeriod := testchain.NewHistory(options), 2*time.Second
-	// The table ends with a deposit's waiting bond, which a heartbeat would admit to the pool.
+	options.EpochDuration = 24 * gracePeriod
+	history := testchain.NewHistory(options)
 	deposits := history.AddBlock(history.NewDeposit(0, testchain.BondAmount, 0)).Transfers
 	collecting := history.NewUpdate()
 	collecting.Deposits, collecting.Multiproof = deposits, trie.BuildMultiproof(history.GetHead().Accounts.ListLeaves(), protocol.ListUpdateKeys(history.Chain.ID, deposits))
+	for _, index := range []uint32{0, 1, 10} {
+		collecting.Suspected.Set(index)
+	}
 	history.AnnounceEpoch(collecting)
 	history.ReachLatestEpoch()
-	admitBond := func(update *protocol.Update) { update.Alive.Set(options.CheckerCount) }
+	return history
+}
+
+type host struct {
+	*approval.Approver
+	scheduler      *looptest.Scheduler
+	loop           *looptest.Loop
+	links          *network
+	signatureCount int
+}
+
+func newHost(t *testing.T, history *testchain.History, hasCheckerKey func(protocol.BLSKey) bool) *host {
+	h := &host{scheduler: looptest.NewScheduler(1), links: &network{}}
+	h.loop = h.scheduler.NewLoop()
+	store, err := records.Open(storage.NewMemoryDatabase(), history.First.Chain, records.NewDefaultRetention())
+	if err == nil {
+		err = store.Epochs.Append(history.Proofs[2], history.States[2])
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	e := environment.New(h.loop, environment.Options{Chain: store.Epochs.Chain, Self: self, Network: h.links, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 0))})
+	follower, err := epochs.NewFollower(epochs.Options{Environment: e, Store: store.Epochs}, history.GetHead().Certificate)
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.Approver = approval.New(approval.Options{
+		Environment: e, Epochs: follower, Notices: notices.New(notices.Options{Environment: e, Records: store}), NodeKey: history.NodeKeys[self], HasCheckerKey: hasCheckerKey,
+		SignApproval: func(_ protocol.Hash, done func(protocol.Signature)) {
+			h.signatureCount++
+			done(protocol.Signature{})
+		},
+	})
+	h.Notices.Tick()
+	h.Tick()
+	h.scheduler.RunFor(time.Minute)
+	return h
+}
+
+func TestHostSendsHeartbeatsForItsSuspectedBondsWhoseKeysItHas(t *testing.T) {
+	history, update := newHistory(), &protocol.Update{}
+	h := newHost(t, history, func(key protocol.BLSKey) bool { return key != history.States[2].Table.Bonds[1].CheckerKey })
+	if !h.Notices.FillUpdate(update) || !slices.Equal(update.Alive.Indexes(), []uint32{0}) {
+		t.Errorf("the host holds heartbeats for the bonds %v, expected [0]", update.Alive.Indexes())
+	}
+}
+
+func TestHostApprovesOnlyATimelyUpdateThatMatchesItsNotices(t *testing.T) {
+	history := newHistory()
+	admitBond := func(update *protocol.Update) { update.Alive.Set(history.Chain.CheckerCount) }
 	admitting := history.NewUpdate()
 	if admitBond(admitting); len(history.ComputeState(admitting).Record.Added) != 1 {
 		t.Fatal("the heartbeat does not add the deposit's checker to the pool")
 	}
+	exit, exitBond := protocol.NewExitNotice(history.Chain.ID, 7, history.NodeKeys[self]), func(update *protocol.Update) { update.Exiting.Set(7) }
 	for _, test := range []struct {
-		name                      string
-		connectedTime, clockError time.Duration
-		edit                      func(*protocol.Update)
-		isApproved                bool
+		name string
+		// The host has held the exit of bond 7 for exitAge, unless that is 0.
+		connectedTime, clockError, exitAge time.Duration
+		edit                               func(*protocol.Update)
+		isApproved                         bool
 	}{
-		{"valid", 2 * gracePeriod, 0, nil, true},
-		{"a grace period early", 2 * gracePeriod, -gracePeriod, nil, true},
-		{"a grace period late", 2 * gracePeriod, gracePeriod, nil, true},
-		{"too early", 2 * gracePeriod, -gracePeriod - time.Millisecond, nil, false},
-		{"too late", 2 * gracePeriod, gracePeriod + time.Millisecond, nil, false},
-		{"recently connected to hosts", 2*gracePeriod - time.Millisecond, 0, nil, false},
-		{"invalid", 2 * gracePeriod, 0, func(update *protocol.Update) { update.Multiproof = nil }, false},
-		{"exit without a notice", 2 * gracePeriod, 0, func(update *protocol.Update) { update.Exiting.Set(7) }, false},
-		{"guilt without a notice", 2 * gracePeriod, 0, func(update *protocol.Update) { update.Guilty.Set(7) }, false},
-		{"heartbeat without a notice", 2 * gracePeriod, 0, admitBond, false},
-		{"suspicion", 2 * gracePeriod, 0, func(update *protocol.Update) { update.Suspected.Set(7) }, false},
+		{"valid", 2 * gracePeriod, 0, 0, nil, true},
+		{"a grace period early", 2 * gracePeriod, -gracePeriod, 0, nil, true},
+		{"a grace period late", 2 * gracePeriod, gracePeriod, 0, nil, true},
+		{"too early", 2 * gracePeriod, -gracePeriod - time.Millisecond, 0, nil, false},
+		{"too late", 2 * gracePeriod, gracePeriod + time.Millisecond, 0, nil, false},
+		{"recently connected to hosts", 2*gracePeriod - time.Millisecond, 0, 0, nil, false},
+		{"invalid", 2 * gracePeriod, 0, 0, func(update *protocol.Update) { update.Multiproof = nil }, false},
+		{"exit without a notice", 2 * gracePeriod, 0, 0, exitBond, false},
+		{"guilt without a notice", 2 * gracePeriod, 0, 0, func(update *protocol.Update) { update.Guilty.Set(7) }, false},
+		{"guilt with only an exit", 2 * gracePeriod, 0, 1, func(update *protocol.Update) { update.Guilty.Set(7) }, false},
+		{"heartbeat without a notice", 2 * gracePeriod, 0, 0, admitBond, false},
+		{"suspicion", 2 * gracePeriod, 0, 0, func(update *protocol.Update) { update.Suspected.Set(7) }, true},
+		{"exit with a notice", 2 * gracePeriod, 0, gracePeriod, exitBond, true},
+		{"recent exit omitted", 2 * gracePeriod, 0, gracePeriod - time.Millisecond, nil, true},
+		{"overdue exit omitted", 2 * gracePeriod, 0, gracePeriod, nil, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			scheduler, links, update := looptest.NewScheduler(1), &network{}, history.NewUpdate()
-			loop := scheduler.NewLoop()
-			store, err := epochstore.Open(storage.NewMemoryDatabase(), history.First.Chain)
-			if err == nil {
-				err = store.Append(history.Proofs[2], history.States[2])
+			h, update := newHost(t, history, func(protocol.BLSKey) bool { return false }), history.NewUpdate()
+			h.Tick()
+			h.links.hasHostLinks = true
+			if h.scheduler.RunFor(test.connectedTime - test.exitAge); test.exitAge > 0 {
+				if err := h.Notices.SubmitNotices([]protocol.Notice{*exit}); err != nil {
+					t.Fatal(err)
+				}
+				h.scheduler.RunFor(test.exitAge)
 			}
-			if err != nil {
-				t.Fatal(err)
-			}
-			e := environment.New(loop, environment.Options{Chain: store.Chain, Self: self, Network: links, Logger: slog.New(slog.DiscardHandler)})
-			follower, err := epochs.NewFollower(epochs.Options{Environment: e, Store: store}, history.GetHead().Certificate)
-			if err != nil {
-				t.Fatal(err)
-			}
-			signatureCount := 0
-			approver := approval.New(approval.Options{Environment: e, Epochs: follower, SignApproval: func(_ protocol.Hash, done func(protocol.Signature)) {
-				signatureCount++
-				done(protocol.Signature{})
-			}})
-			scheduler.RunFor(time.Minute)
-			approver.Tick()
-			links.hasHostLinks = true
-			scheduler.RunFor(test.connectedTime)
-			approver.Tick()
-			loop.ClockOffset = time.UnixMilli(int64(update.TimestampMS)).Add(test.clockError).Sub(scheduler.Now())
+			h.Tick()
+			h.loop.ClockOffset = time.UnixMilli(int64(update.TimestampMS)).Add(test.clockError).Sub(h.scheduler.Now())
 			if test.edit != nil {
 				test.edit(update)
 			}
-			approver.HandleProposal(0, update, wire.DirectRoute)
-			if scheduler.RunFor(time.Minute); !test.isApproved {
-				if signatureCount+links.answerCount > 0 {
+			h.HandleProposal(0, update, wire.DirectRoute)
+			if h.scheduler.RunFor(time.Minute); !test.isApproved {
+				if h.signatureCount+h.links.answerCount > 0 {
 					t.Fatal("the host approves the update")
 				}
 				return
 			}
 			// A repeated request gets the same signature, however late it is.
-			if approver.HandleProposal(0, update, wire.DirectRoute); signatureCount != 1 || links.answerCount != 2 {
-				t.Fatalf("the host made %d signatures and %d answers, expected 1 and 2", signatureCount, links.answerCount)
+			if h.HandleProposal(0, update, wire.DirectRoute); h.signatureCount != 1 || h.links.answerCount != 2 {
+				t.Fatalf("the host made %d signatures and %d answers, expected 1 and 2", h.signatureCount, h.links.answerCount)
 			}
 		})
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/consensus/notices"
 	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
@@ -32,7 +33,10 @@ const (
 type Options struct {
 	*environment.Environment
 	Epochs *epochs.Follower
+	Notices *notices.Exchange
 	Ledger *ledger.Ledger
+	// IsAbsent reports whether a host of the current epoch is disconnected or overdue with a vote.
+	IsAbsent func(host wire.Peer) bool
 }
 
 // Proposer runs one producer's turns. Its methods run on the loop.
@@ -105,13 +109,13 @@ func getProposer(epoch *membership.Epoch, now time.Time) wire.Peer {
 }
 
 func (p *Proposer) proposeUpdate(epoch *membership.Epoch, table *protocol.BondTable) {
+	update := &protocol.Update{TimestampMS: uint64(p.Loop.Now().UnixMilli())}
+	if !p.Notices.FillUpdate(update) {
+		return
+	}
+	update.Suspected = p.selectSuspected(table)
 	p.nextProposalTime = p.Loop.Elapsed() + epoch.Configuration.GetGracePeriod()
 	distance := epoch.Configuration.GetLead() * min(minLeadCount<<min(p.Epochs.GetExpiredCount(), maxLeadCount), uint64(maxLeadCount))
-	bondCount := len(table.Bonds)
-	update := &protocol.Update{
-		TimestampMS: uint64(p.Loop.Now().UnixMilli()),
-		Exiting:     protocol.NewBitmap(bondCount), Alive: protocol.NewBitmap(bondCount), Guilty: protocol.NewBitmap(bondCount), Suspected: protocol.NewBitmap(bondCount),
-	}
 	p.Loop.Go(func() func() {
 		if err := p.readSnapshot(epoch, table, update); err != nil {
 			return func() { p.Logger.Warn("not proposing an update", "epoch", epoch.Index, "reason", err) }
@@ -154,7 +158,8 @@ func (p *Proposer) startCollection(epoch *membership.Epoch, update *protocol.Upd
 	})
 	p.collection = c
 	p.proposalCount.Inc()
-	p.Logger.Info("proposing an update", "epoch", c.record.Index, "first_number", c.record.FirstNumber, "deposit_count", len(update.Deposits))
+	p.Logger.Info("proposing an update", "epoch", c.record.Index, "first_number", c.record.FirstNumber, "deposit_count", len(update.Deposits),
+		"exit_count", len(update.Exiting.Indexes()), "guilty_count", len(update.Guilty.Indexes()), "suspected_count", len(update.Suspected.Indexes()))
 	p.Network.Send(request, epoch.ProducerPeers...)
 	c.requests.Poll(p.Loop.Elapsed())
 }

@@ -101,7 +101,16 @@ func (s *Server) listInclusionLists(_ http.ResponseWriter, request *http.Request
 	return newJSONResponse(http.StatusOK, api.InclusionListPage{InclusionLists: page, NextCursor: nextCursor})
 }
 
-// submitFraudProof verifies one proof at a time, and pauses after each: anonymous accusations get at most a fifth of a core.
+// runAccusation runs one verification at a time, and pauses after each: anonymous callers get at most a fifth of a core.
+func (s *Server) runAccusation(request *http.Request, verify func() error) error {
+	if err := s.accusations.acquire(request.Context()); err != nil {
+		return err
+	}
+	start := time.Now()
+	defer func() { time.AfterFunc(accusationPauseFactor*time.Since(start), s.accusations.release) }()
+	return verify()
+}
+
 func (s *Server) submitFraudProof(_ http.ResponseWriter, request *http.Request) (answer response, err error) {
 	var body api.FraudProofRequest
 	err = withJSONBody(request, maxFraudProofBodySize, s.fraudProofMemory, &body, func() error {
@@ -109,16 +118,13 @@ func (s *Server) submitFraudProof(_ http.ResponseWriter, request *http.Request) 
 		if err := protocol.Decode(body.Proof, &proof); err != nil {
 			return api.NewError(api.CodeInvalidFraudProof, "%v", err)
 		}
-		if err := s.accusations.acquire(request.Context()); err != nil {
+		return s.runAccusation(request, func() error {
+			fraud, err := s.options.Node.SubmitFraudProof(&proof)
+			if err == nil {
+				answer, err = newJSONResponse(http.StatusOK, api.NewFraudProof(&proof, fraud))
+			}
 			return err
-		}
-		start := time.Now()
-		defer func() { time.AfterFunc(accusationPauseFactor*time.Since(start), s.accusations.release) }()
-		fraud, err := s.options.Node.SubmitFraudProof(&proof)
-		if err == nil {
-			answer, err = newJSONResponse(http.StatusOK, api.NewFraudProof(&proof, fraud))
-		}
-		return err
+		})
 	})
 	return answer, err
 }

@@ -44,6 +44,8 @@ func (s *Server) listRoutes() []route {
 			handle: s.listEpochs, pool: s.bulkReads, query: []string{"from", "limit"}, output: api.EpochPage{}},
 		{pattern: "GET /v1/epochs/{index}/state", operation: "get_epoch_state", summary: "A recent epoch's encoded record, bond table and payouts",
 			handle: s.getEpochState, pool: s.bulkReads, otherContentType: contentTypeBinary},
+		{pattern: "POST /v1/notices", operation: "submit_notices", summary: "Verify, store and spread exits, evidence or a configuration for the next update of the bond table",
+			handle: s.submitNotices, input: api.NoticesRequest{}, output: api.NoticesAnswer{}},
 		{pattern: "GET /v1/peers", operation: "get_peers", summary: "The address book, if the node is a seed for leaves",
 			handle: s.getPeers, output: api.AddressBook{}},
 		{pattern: "GET /v1/certificates/{number}", operation: "get_certificate", summary: "The certificate of a number, or of \"latest\"",

@@ -63,6 +63,8 @@ type Node interface {
 	GetAccount(address protocol.Address) (Account, error)
 	// SubmitFraudProof verifies, stores and floods proof.
 	SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudError, error)
+	// SubmitNotices verifies, stores and spreads notices, up to the first invalid one.
+	SubmitNotices(notices []protocol.Notice) error
 }
 
 // Producer is the service of a producer or a gateway.

@@ -1,71 +1,129 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/tools/keys"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+// errNoHostBond reports a node directory whose key the bond table lacks.
+var errNoHostBond = errors.New("a deposit becomes a bond in the next epoch, and a repaid bond is deleted")
+
 func newStakeCommand() *cobra.Command {
-	group := newGroupCommand("stake", "Inspect the bonds of checkers", newStakeStatusCommand())
+	group := newGroupCommand("stake", "Join and leave the pool of checkers, and inspect bonds", newStakeBondCommand(), newStakeStatusCommand(), newStakeExitCommand())
 	group.PersistentPreRunE = rejectEmptyFlags
 	return group
+}
+
+// loadNodeKeys reads the keys that the configuration file in directory names.
+func loadNodeKeys(directory string) (*keys.Private, error) {
+	configuration, err := config.Load(filepath.Join(directory, config.FileName), api.RoleChecker) // Both roles share the default paths.
+	if err != nil {
+		return nil, err
+	}
+	return keys.LoadPrivate(configuration.KeysFile)
+}
+
+// readBonds opens the client, and returns the bond table of the latest final block.
+func (f *walletNetworkFlags) readBonds(ctx context.Context) (*client.Client, *client.Bonds, error) {
+	lightClient, err := f.openClient(ctx, false)
+	if err != nil {
+		return nil, nil, err
+	}
+	latest, err := lightClient.RefreshLatestCertificate(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	bonds, err := lightClient.GetBonds(ctx, latest)
+	return lightClient, bonds, err
+}
+
+// bondFlags select one bond, or those of one host.
+type bondFlags struct {
+	id            decimalFlag
+	nodeDirectory string
+}
+
+func addBondFlags(command *cobra.Command) *bondFlags {
+	flags := &bondFlags{}
+	command.Flags().Var(&flags.id, "bond", "select the bond with this `ID`")
+	command.Flags().StringVar(&flags.nodeDirectory, "node-dir", "", "select the bonds of the host with this `directory`")
+	command.MarkFlagsMutuallyExclusive("bond", "node-dir")
+	return flags
+}
+
+func (f *bondFlags) isSet() bool { return f.id.isSet || f.nodeDirectory != "" }
+
+// selectBonds returns at least one bond. host is nil without --node-dir.
+func (f *bondFlags) selectBonds(bonds *client.Bonds) (selected []protocol.Bond, host *keys.Private, err error) {
+	if f.id.isSet {
+		if selected = slices.DeleteFunc(slices.Clone(bonds.Table.Bonds), func(bond protocol.Bond) bool { return bond.ID != f.id.value }); len(selected) == 0 {
+			err = fmt.Errorf("epoch %d has no bond %d: it has been repaid, or no deposit has created it", bonds.Epoch.Index, f.id.value)
+		}
+		return selected, nil, err
+	}
+	if host, err = loadNodeKeys(f.nodeDirectory); err != nil {
+		return nil, nil, err
+	}
+	nodeKey := host.NodeKey.PublicKey()
+	if selected = slices.DeleteFunc(slices.Clone(bonds.Table.Bonds), func(bond protocol.Bond) bool { return bond.NodeKey != nodeKey }); len(selected) == 0 {
+		err = fmt.Errorf("epoch %d has no bond of the host in %s: %w", bonds.Epoch.Index, f.nodeDirectory, errNoHostBond)
+	}
+	return selected, host, err
 }
 
 func newStakeStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status [ADDRESS]",
 		Short: "Print an owner's verified bonds, and what they have earned",
-		Long: "Print an owner's verified bonds, and what they have earned. The owner of a founding checker's bond is its host's node key,\n" +
-			"and its ID is its index in the genesis. The earnings need the owner's whole history. Without it, or without a recent\n" +
-			"block, the bonds are printed and the exit status is not zero.",
+		Long: "Print an owner's verified bonds, and what they have earned. --bond and --node-dir select the owner of those bonds. The owner\n" +
+			"of a founding checker's bond is its host's node key, and its ID is its index in the genesis. The earnings need the owner's\n" +
+			"whole history. Without it, or without a recent block, the bonds are printed and the exit status is not zero.",
 		Example: "  bucketchain stake status --dir devnet --bond 0",
 		Args:    cobra.MaximumNArgs(1),
 	}
-	output, network, key := NewOutput(command), addWalletNetworkFlags(command), addAccountFlags(command)
-	var bondID decimalFlag
-	command.Flags().Var(&bondID, "bond", "select the owner of the bond with this `ID`")
-	command.MarkFlagsMutuallyExclusive("bond", "key", "test-account")
+	output, network, key, selection := NewOutput(command), addWalletNetworkFlags(command), addAccountFlags(command), addBondFlags(command)
+	command.MarkFlagsMutuallyExclusive("bond", "key", "test-account", "node-account")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		var owner protocol.Address
-		if bondID.isSet && len(arguments) > 0 {
-			return errors.New("pass only one of ADDRESS and --bond")
-		} else if !bondID.isSet {
+		isOwnerNamed := !selection.isSet() || key.isSet()
+		if selection.isSet() && len(arguments) > 0 {
+			return errors.New("pass only one of ADDRESS, --bond and --node-dir")
+		} else if isOwnerNamed {
 			if owner, err = key.getAddress(command, arguments); err != nil {
 				return err
 			}
 		}
-		ctx := command.Context()
-		lightClient, err := network.openClient(ctx, false)
+		lightClient, bonds, err := network.readBonds(command.Context())
 		if err != nil {
 			return err
 		}
-		latest, err := lightClient.RefreshLatestCertificate(ctx)
-		if err != nil {
-			return err
-		}
-		bonds, err := lightClient.GetBonds(ctx, latest)
-		if err != nil {
-			return err
-		}
-		if bondID.isSet {
-			index := slices.IndexFunc(bonds.Table.Bonds, func(bond protocol.Bond) bool { return bond.ID == bondID.value })
-			if index < 0 {
-				return fmt.Errorf("epoch %d has no bond %d: it has been repaid, or no deposit has created it", bonds.Epoch.Index, bondID.value)
+		if !isOwnerNamed {
+			selected, _, err := selection.selectBonds(bonds)
+			if errors.Is(err, errNoHostBond) {
+				return fmt.Errorf("%w; pass the owner's ADDRESS or --key to see its deposits and payouts", err)
+			} else if err != nil {
+				return err
 			}
-			owner = bonds.Table.Bonds[index].OwnerKey.Address()
+			owner = selected[0].OwnerKey.Address()
 		}
-		earnings, err := lightClient.GetEarnings(ctx, bonds, owner)
+		earnings, err := lightClient.GetEarnings(command.Context(), bonds, owner)
 		if err != nil {
 			err = addFlagHint(fmt.Errorf("the earnings are unknown: %w", err))
 		}
 		view := wallet.NewStakeView(owner, bonds, earnings)
-		return errors.Join(output.PrintResult(view, view.WriteText), lightClient.CheckTimestamp(&latest.Header), err)
+		return errors.Join(output.PrintResult(view, view.WriteText), lightClient.CheckTimestamp(&bonds.Certificate.Header), err)
 	}
 	return command
 }

@@ -12,8 +12,8 @@ import (
 
 // keyFlags select the wallet's own account.
 type keyFlags struct {
-	path, passphrasePath string
-	testAccount          decimalFlag
+	path, passphrasePath, nodeDirectory string
+	testAccount                         decimalFlag
 }
 
 func (f *keyFlags) addKeyFlag(command *cobra.Command) {
@@ -28,9 +28,12 @@ func addAccountFlags(command *cobra.Command) *keyFlags {
 	flags := &keyFlags{}
 	flags.addKeyFlag(command)
 	command.Flags().Var(&flags.testAccount, "test-account", "use the derived account with this `index`, whose key is public; test networks only")
-	command.MarkFlagsMutuallyExclusive("key", "test-account")
+	command.Flags().StringVar(&flags.nodeDirectory, "node-account", "", "use the account of the node key in this `directory`, which receives a founder's rewards")
+	command.MarkFlagsMutuallyExclusive("key", "test-account", "node-account")
 	return flags
 }
+
+func (f *keyFlags) isSet() bool { return f.path != "" || f.testAccount.isSet || f.nodeDirectory != "" }
 
 func (f *keyFlags) resolvePath() (string, error) {
 	return resolveWalletPath(f.path, "wallet-key.json", "key")
@@ -52,12 +55,18 @@ func (f *keyFlags) readPassphrase(command *cobra.Command) (string, error) {
 // Only a key file of an earlier format needs the passphrase, once.
 func (f *keyFlags) getAddress(command *cobra.Command, arguments []string) (protocol.Address, error) {
 	switch {
-	case len(arguments) > 0 && (f.path != "" || f.testAccount.isSet):
-		return protocol.Address{}, errors.New("pass only one of ADDRESS, --key and --test-account")
+	case len(arguments) > 0 && f.isSet():
+		return protocol.Address{}, errors.New("pass only one of ADDRESS, --key, --node-account and --test-account")
 	case len(arguments) > 0:
 		return parseAddress("ADDRESS", arguments[0], protocol.ParseAddress)
 	case f.testAccount.isSet:
 		return protocol.DeriveTestAccountKey(f.testAccount.value).PublicKey().Address(), nil
+	case f.nodeDirectory != "":
+		private, err := loadNodeKeys(f.nodeDirectory)
+		if err != nil {
+			return protocol.Address{}, err
+		}
+		return private.NodeKey.PublicKey().Address(), nil
 	}
 	path, file, err := f.loadKeyFile()
 	if err != nil {
@@ -78,6 +87,13 @@ func (f *keyFlags) unlockKey(command *cobra.Command) (protocol.PrivateKey, error
 	if f.testAccount.isSet {
 		return protocol.DeriveTestAccountKey(f.testAccount.value), nil
 	}
+	if f.nodeDirectory != "" {
+		private, err := loadNodeKeys(f.nodeDirectory)
+		if err != nil {
+			return protocol.PrivateKey{}, err
+		}
+		return private.NodeKey, nil
+	}
 	return decryptKeyFile(command, f, (*wallet.KeyFile).Decrypt)
 }
 
@@ -96,5 +112,5 @@ func decryptKeyFile[T any](command *cobra.Command, flags *keyFlags, decrypt func
 // claimUnusedKey reports whether key has never signed. Anyone may have used a test account.
 func (f *keyFlags) claimUnusedKey(key protocol.PrivateKey) bool {
 	path, err := f.resolvePath()
-	return err == nil && !f.testAccount.isSet && wallet.ClaimUnusedKey(path, key.PublicKey().Address())
+	return err == nil && !f.testAccount.isSet && f.nodeDirectory == "" && wallet.ClaimUnusedKey(path, key.PublicKey().Address())
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/consensus/notices"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/serving/service"
@@ -143,6 +144,11 @@ func (n *Node) SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudErro
 	}
 	_, err = n.Records.PutFraudProof(proof, fraud)
 	return fraud, err
+}
+
+// SubmitNotices implements service.Node. It verifies notices and keeps none.
+func (n *Node) SubmitNotices(submitted []protocol.Notice) error {
+	return notices.VerifySubmission(n.Records.Epochs.GetLatest(), submitted)
 }
 
 // WatchChanges implements service.Checker.

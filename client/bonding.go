@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/bls"
+)
+
+// ErrDepositSpent reports a final deposit that no longer has a bond with its checker key: an update has refused it, or
+// its bond has closed. See BondRequest.Round.
+var ErrDepositSpent = errors.New("the key's deposit has been refused or repaid")
+
+// BondRequest asks for one bond for each of a host's checker keys.
+type BondRequest struct {
+	NodeKey     protocol.PrivateKey
+	CheckerKeys []*bls.SecretKey
+	// Round counts the earlier bonds of these keys. An owner pays one deposit for each key and round, from any store.
+	Round uint64
+	// Fee, IsFeeExact and AllowHighFee are those of a PaymentRequest.
+	Fee                      uint64
+	IsFeeExact, AllowHighFee bool
+}
+
+// Bonding is the state of one checker key.
+type Bonding struct {
+	CheckerKey protocol.BLSKey
+	// Bond is set if the bond table has the key. Otherwise Deposit is its payment, whose State is empty if it has not started.
+	Bond    *protocol.Bond
+	Deposit Payment
+}
+
+// BondCheckers pays bond_amount from sender's account for each key that has neither a bond nor a live deposit, and waits
+// for the receipts. The error is nil only if each key has a bond or a queued deposit. Repeat the call after any other
+// error than ErrDepositSpent: it signs again only for a deposit that provably moved no money.
+//
+// An update turns a queued deposit into a waiting bond. That joins the pool once its host sends a heartbeat, and is
+// refunded after unbonding_epochs if none arrives within three epochs.
+func (c *Client) BondCheckers(ctx context.Context, sender *Sender, request BondRequest) ([]Bonding, error) {
+	latest, err := c.RefreshLatestCertificate(ctx)
+	if err != nil {
+		return nil, err
+	}
+	bonds, err := c.GetBonds(ctx, latest)
+	if err != nil {
+		return nil, err
+	}
+	bondings, payments, err := c.planDeposits(sender, &request, bonds)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was signed: %w", err)
+	} else if len(payments) == 0 {
+		return bondings, nil
+	}
+	deposits, err := sender.SendBatch(ctx, payments, nil)
+	for index := range bondings {
+		if bondings[index].Bond == nil && len(deposits) > 0 {
+			bondings[index].Deposit, deposits = deposits[0], deposits[1:]
+			if err == nil {
+				err = c.checkDepositIsQueued(ctx, bonds, &bondings[index].Deposit)
+			}
+		}
+	}
+	return bondings, err
+}
+
+// planDeposits returns the state of each key in bonds, and a payment for each that has no bond.
+func (c *Client) planDeposits(sender *Sender, request *BondRequest, bonds *Bonds) (bondings []Bonding, payments []PaymentRequest, _ error) {
+	owner, bondsByKey, memberCount := sender.key.PublicKey(), map[protocol.BLSKey]*protocol.Bond{}, 0
+	for index := range bonds.Table.Bonds {
+		bond := &bonds.Table.Bonds[index]
+		if bondsByKey[bond.CheckerKey] = bond; bond.Status <= protocol.BondLeaving {
+			memberCount++
+		}
+	}
+	for _, secretKey := range request.CheckerKeys {
+		deposit := protocol.NewDeposit(c.chain.ID, owner, request.NodeKey, secretKey)
+		bond := bondsByKey[deposit.CheckerKey]
+		if bondings = append(bondings, Bonding{CheckerKey: deposit.CheckerKey, Bond: bond}); bond != nil {
+			if bond.OwnerKey != owner {
+				return nil, nil, fmt.Errorf("%w: a checker key already has bond %d, which belongs to %s", protocol.ErrInvalid, bond.ID, bond.OwnerKey.Address())
+			}
+			continue
+		}
+		payment := PaymentRequest{
+			IdempotencyKey: fmt.Sprintf("bond/%x/%d", sha256.Sum256(deposit.CheckerKey[:]), request.Round), AllowRetry: true,
+			Recipient: protocol.GetTreasuryAddress(), Amount: bonds.Epoch.Configuration.BondAmount, Deposit: &deposit,
+			Fee: request.Fee, IsFeeExact: request.IsFeeExact, AllowHighFee: request.AllowHighFee,
+		}
+		// A configuration may have changed bond_amount since the deposit.
+		if earlier, err := sender.GetPayment(payment.IdempotencyKey); err == nil && !earlier.State.IsDead() {
+			payment.Amount = earlier.Transfer.Amount
+		}
+		payments = append(payments, payment)
+	}
+	if len(payments) > 0 && memberCount+len(payments) > protocol.MaxPoolSize {
+		return nil, nil, fmt.Errorf("%w: %d bonds are waiting or in the pool, and %d more would exceed the maximum of %d", protocol.ErrInvalid, memberCount, len(payments), protocol.MaxPoolSize)
+	}
+	return bondings, payments, nil
+}
+
+// checkDepositIsQueued takes a final deposit whose checker key bonds lacks.
+func (c *Client) checkDepositIsQueued(ctx context.Context, bonds *Bonds, deposit *Payment) error {
+	if deposit.Receipt.Certificate.Header.Number >= bonds.Epoch.FirstNumber {
+		return nil
+	}
+	marker, err := c.GetAccount(ctx, protocol.GetDepositMarker(deposit.ID))
+	if marker == nil {
+		return err
+	} else if marker.Nonce <= bonds.Table.DepositCount {
+		return fmt.Errorf("%w: it is transfer %s", ErrDepositSpent, deposit.ID)
+	}
+	return nil
+}
