@@ -113,10 +113,6 @@ func checkListProgress(a *analysis, p *promiseResult) {
 
 // checkReadyHosts covers each series of consecutive ready polls of a host in which it learned the blocks of a stall timeout.
 func checkReadyHosts(a *analysis, p *promiseResult) {
-	var hostNames []string // Indexed by checker.
-	for _, host := range a.Hosts {
-		hostNames = append(hostNames, slices.Repeat([]string{host.Name}, host.CheckerCount)...)
-	}
 	for node, reads := range a.statusesByNode {
 		for start, end := 0, 0; a.Nodes[node].Role == roleChecker && start < len(reads); start = end + 1 {
 			for end = start; end < len(reads) && reads[end].Body.Ready; {
@@ -127,13 +123,14 @@ func checkReadyHosts(a *analysis, p *promiseResult) {
 				continue
 			}
 			p.expect(slices.ContainsFunc(a.votes, func(v verifiedVote) bool {
-				return v.isValid && hostNames[v.checkers[0]] == a.Nodes[node].Name && v.header.number > first && v.header.number <= last
+				return v.isValid && a.getPool(v.header.number).members[v.checkers[0]].hostName == a.Nodes[node].Name && v.header.number > first && v.header.number <= last
 			}), "%s was ready from number %d to %d, and has no vote for those after %[2]d", a.Nodes[node].Name, first, last)
 		}
 	}
 }
 
 // hasWorkingQuorum counts the nodes that were ready at their first poll of period, answered all the others and were not disconnected.
+// It uses the stakes of the genesis, which a run's exits reduce evenly.
 func (a *analysis) hasWorkingQuorum(period timeSpan) bool {
 	checkerCounts := map[string]int{}
 	for _, host := range a.Hosts {

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	blst "github.com/supranational/blst/bindings/go"
 )
 
 func checkQuorums(a *analysis, p *promiseResult) {
@@ -154,16 +156,16 @@ func checkNoRevert(a *analysis, p *promiseResult) {
 
 // checkNoDoubleVote compares header hashes, which is stricter than comparing roots: a header fixes every bucket's root.
 func checkNoDoubleVote(a *analysis, p *promiseResult) {
-	signed := map[uint64]map[Hash][]bool{} // by height, header hash and checker
+	signed := map[uint64]map[*blst.P1Affine]Hash{} // by height and checker key, which every pool of that checker shares
 	addSigners := func(h *header, checkers []uint32) {
 		if signed[h.height] == nil {
-			signed[h.height] = map[Hash][]bool{}
+			signed[h.height] = map[*blst.P1Affine]Hash{}
 		}
-		if signed[h.height][h.hash] == nil {
-			signed[h.height][h.hash] = make([]bool, a.CheckerCount)
-		}
+		members := a.getPool(h.number).members
 		for _, checker := range checkers {
-			signed[h.height][h.hash][checker] = true
+			other, hasSigned := signed[h.height][members[checker].key]
+			p.require(!hasSigned || other == h.hash, "checker %d of number %d signed two headers at height %d", checker, h.number, h.height)
+			signed[h.height][members[checker].key] = h.hash
 		}
 	}
 	for _, v := range a.votes {
@@ -179,17 +181,6 @@ func checkNoDoubleVote(a *analysis, p *promiseResult) {
 	for _, c := range a.certificates {
 		if c.err == nil {
 			addSigners(&c.header, c.allSigners)
-		}
-	}
-	for height, signersByHeader := range signed {
-		for checker := range a.CheckerCount {
-			headerCount := 0
-			for _, hasSigned := range signersByHeader {
-				if hasSigned[checker] {
-					headerCount++
-				}
-			}
-			p.require(headerCount <= 1, "checker %d signed %d headers at height %d", checker, headerCount, height)
 		}
 	}
 	for _, evidence := range a.Evidence {

@@ -58,7 +58,7 @@ func (a *analysis) readListedPrefix(number uint64, p *promiseResult) map[Hash]bo
 	ids := map[Hash]bool{}
 	b, err := a.decodeFinalBlock(number)
 	if p.require(err == nil, "number %d: %v", number, err); err == nil {
-		_, maxCount := a.computeListLimits(b.isVersion3)
+		_, maxCount := a.getPool(number).computeListLimits(b.isVersion3)
 		payoutCount, _ := a.countPayouts(b)
 		for index := range min(len(b.transfers), payoutCount+maxCount) {
 			ids[a.computeTransferID(&b.transfers[index])] = true

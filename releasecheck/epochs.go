@@ -10,7 +10,9 @@ import (
 	"slices"
 )
 
-// This file follows the epochs of version 3. No run changes the members or the configuration, so a record that does is an error.
+// This file follows the epochs of version 3. No run changes the configuration, so a record that does is an error.
+
+const maxChurnCount = 328
 
 var treasuryKey = hashTagged(tagTreasury)
 
@@ -69,6 +71,10 @@ type epoch struct {
 	// configuration is nil in the record of every epoch but the first.
 	configuration []byte
 	settings      *epochSettings
+	removed       []uint32
+	added         []addition
+	// pool is set once the epoch is proven.
+	pool *pool
 	// certificate is the encoded one of the proof.
 	certificate []byte
 }
@@ -82,8 +88,9 @@ func readEpochProof(d *decoder) (e epoch) {
 		e.settings = readConfiguration(d)
 		e.configuration = d.getBytesSince(configurationStart)
 	}
-	removedCount, addedCount := d.readU32(), d.readU32()
-	d.require(removedCount == 0 && addedCount == 0 && (e.settings != nil) == (e.index == 1), "no change of the pool or of the configuration")
+	e.removed = readList(d, maxChurnCount, (*decoder).readU32)
+	e.added = readList(d, maxChurnCount, func(d *decoder) addition { return addition{d.readU32(), d.readFixed(publicKeySize)} })
+	d.require((e.settings != nil) == (e.index == 1), "no change of the configuration")
 	d.readHash() // table_hash
 	e.payoutsHash = d.readHash()
 	e.hash = hashTagged(tagEpoch, d.getBytesSince(start))
@@ -121,7 +128,7 @@ func (n *network) addEpoch(e epoch) error {
 	case e.index == 1:
 		expected, err := n.encodeConfiguration(e.settings)
 		isPinned := n.configuration == nil || e.firstNumber == 1 && bytes.Equal(e.configuration, n.configuration)
-		if err != nil || !isPinned || !bytes.Equal(e.configuration, expected) || e.previousHash != n.chainID || !c.isVersion3 || c.registryHash != e.hash || c.number < e.firstNumber {
+		if err != nil || !isPinned || len(e.removed)+len(e.added) > 0 || !bytes.Equal(e.configuration, expected) || e.previousHash != n.chainID || !c.isVersion3 || c.registryHash != e.hash || c.number < e.firstNumber {
 			return errors.New("the record changes the genesis, or no certificate names it")
 		}
 	default:
@@ -132,6 +139,9 @@ func (n *network) addEpoch(e epoch) error {
 		}
 	}
 	if e.index > uint64(len(n.epochs)) {
+		if e.pool, err = n.getPool(e.firstNumber).applyChanges(&e, n.BucketCount); err != nil {
+			return err
+		}
 		n.epochs = append(n.epochs, e)
 	}
 	return nil

@@ -66,3 +66,35 @@ func TestSettingsOfAGenesisFileDecode(t *testing.T) {
 		t.Errorf("the settings are %+v with error %v", settings, err)
 	}
 }
+
+func TestPoolFollowsRecordsAndOnlyExitsMayChangeIt(t *testing.T) {
+	genesis, settings := newFixture(0).genesisPool, &epochSettings{MinCommitteeSize: fixtureCheckerCount / 2}
+	newKey := genesis.members[0].key.Serialize()
+	next, err := genesis.applyChanges(&epoch{settings: settings, removed: []uint32{1}, added: []addition{{3, newKey}}}, 2)
+	if err != nil || next.members[1].founderIndex != 2 || next.members[3].founderIndex != -1 || next.members[4].founderIndex != 4 || next.BucketCount != 2 {
+		t.Fatalf("the pool is %+v with error %v, expected founder 1 replaced by a checker at index 3", next, err)
+	}
+	for name, e := range map[string]epoch{
+		"above the churn limit": {removed: []uint32{1, 2}}, "removed out of range": {removed: []uint32{fixtureCheckerCount}},
+		"added out of range": {added: []addition{{fixtureCheckerCount + 1, newKey}}}, "invalid key": {added: []addition{{0, make([]byte, publicKeySize)}}},
+	} {
+		e.settings = settings
+		if _, err := genesis.applyChanges(&e, 2); err == nil {
+			t.Errorf("%s: the record is accepted", name)
+		}
+	}
+	for name, test := range map[string]struct {
+		removed        []uint32
+		violationCount int
+	}{"exited bond": {[]uint32{5}, 0}, "another bond": {[]uint32{6}, 1}, "no bond": {nil, 1}} {
+		last := epoch{index: 4, firstNumber: 9, settings: settings, removed: test.removed}
+		if last.pool, err = genesis.applyChanges(&last, 2); err != nil || int(last.pool.BucketCount) != 2-len(test.removed) {
+			t.Fatalf("%s: the pool is %+v with error %v", name, last.pool, err)
+		}
+		var result promiseResult
+		checkExits(&analysis{Record: &Record{ExitedBonds: []int{5}}, network: &network{genesisPool: genesis, epochs: []epoch{{index: 1, pool: genesis}, last}}}, &result)
+		if result.ViolationCount != test.violationCount {
+			t.Errorf("removing %s gives the violations %v, expected %d", name, result.Violations, test.violationCount)
+		}
+	}
+}

@@ -241,7 +241,7 @@ func (f *fixture) addCertificate(timeMS int64, encodedHeader []byte, signers []u
 	sealed, listSetHash := f.sealHeader(encodedHeader), hashTagged(tagListSet, encodeU32(0))
 	backups, signature := encodeU32(0), signAsCheckers(signers, f.buildVoteMessage(sealed, listSetHash, 0))
 	if len(backupPositions) > 0 {
-		committee := f.drawCommittees(sealed.seal, 1)[0]
+		committee := f.genesisPool.drawCommittees(sealed.seal, 1)[0]
 		var checkers []uint32
 		for _, position := range backupPositions {
 			checkers = append(checkers, committee[position])
@@ -258,7 +258,7 @@ func (f *fixture) addCertificate(timeMS int64, encodedHeader []byte, signers []u
 
 // listSignersWithWeakBucket returns a pool quorum in which bucket 0 of number 1 has 8 of 12 signers, one below its quorum.
 func (f *fixture) listSignersWithWeakBucket() []uint32 {
-	committees := f.drawCommittees(f.sealHeader(f.headers[1]).seal, 0)
+	committees := f.genesisPool.drawCommittees(f.sealHeader(f.headers[1]).seal, 0)
 	return slices.Concat(committees[0][:8], committees[1])
 }
 

@@ -97,7 +97,7 @@ type network struct {
 	Parameters
 	chainID            Hash
 	sealKey            *blst.P1Affine
-	checkerKeys        []*blst.P1Affine
+	genesisPool        *pool
 	genesisCertificate []byte
 	// configuration is the encoded configuration 0 of a chain that starts with version 3.
 	configuration []byte
@@ -119,12 +119,20 @@ func parseNetwork(genesisJSON []byte) (*network, error) {
 	if len(n.CheckerKeys) != int(p.CheckerCount)*publicKeySize || hashTagged(tagRegistry, n.CheckerKeys) != spec.RegistryHash {
 		return nil, errors.New("genesis checker_keys do not match checker_count and registry_hash")
 	}
-	for key := range slices.Chunk(n.CheckerKeys, publicKeySize) {
-		n.checkerKeys = append(n.checkerKeys, new(blst.P1Affine).Deserialize(key))
+	n.genesisPool = &pool{Parameters: p}
+	var hostNames []string // Indexed by checker.
+	for _, host := range n.Hosts {
+		hostNames = append(hostNames, slices.Repeat([]string{host.Name}, max(host.CheckerCount, 0))...)
+	}
+	if len(hostNames) != int(p.CheckerCount) {
+		return nil, errors.New("the genesis hosts do not have checker_count checkers")
+	}
+	for index, name := range hostNames {
+		n.genesisPool.members = append(n.genesisPool.members, member{new(blst.P1Affine).Deserialize(n.CheckerKeys[index*publicKeySize:][:publicKeySize]), name, index})
 	}
 	sealKey, err := hex.DecodeString(spec.SealKey)
 	n.sealKey = new(blst.P1Affine).Deserialize(sealKey)
-	if err != nil || n.sealKey == nil || slices.Contains(n.checkerKeys, nil) {
+	if err != nil || n.sealKey == nil || slices.ContainsFunc(n.genesisPool.members, func(m member) bool { return m.key == nil }) {
 		return nil, errors.New("genesis seal_key or a checker key is not a G1 point")
 	}
 	encoded := slices.Concat([]byte{1}, encodeBytes([]byte(spec.Name)), []byte{1})

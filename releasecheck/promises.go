@@ -66,6 +66,7 @@ var promises = []struct {
 	{"statement_matches_chain", checkStatements},
 	{"quorum_keeps_finality", checkQuorumProgress},
 	{"quorum_keeps_lists", checkListProgress},
+	{exitPromise, checkExits},
 	{"ready_host_votes", checkReadyHosts},
 	{"network_recovers", checkRecovery},
 }
@@ -87,7 +88,7 @@ func checkRecord(record *Record, allowUnchecked []string) (*summary, error) {
 	}
 	s := &summary{Passed: true, FinalNumber: a.lastNumber, RequestCount: len(record.Calls), Notes: a.notes, Faults: record.Faults}
 	for _, promise := range promises {
-		if promise.name == censorshipPromise && !record.HasCensors {
+		if promise.name == censorshipPromise && !record.HasCensors || promise.name == exitPromise && len(record.ExitedBonds) == 0 {
 			continue
 		}
 		var result promiseResult

@@ -46,6 +46,9 @@ type Record struct {
 	Faults       []Fault
 	// EpochProofs holds those of every node.
 	EpochProofs [][]byte
+	// ExitedBonds holds the IDs of the founders' bonds whose exit a node had accepted by ExitMS.
+	ExitedBonds []int
+	ExitMS      int64
 	// HasCensors is set if every producer censored the transfers of kindCensored.
 	HasCensors bool
 	// LoadEndMS is when new payments and injected faults ended. SweepStartMS is when the last reads began.

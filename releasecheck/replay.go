@@ -201,7 +201,7 @@ func (a *analysis) decodeFinalBlock(number uint64) (*block, error) {
 		}
 		leaves = append(leaves, d.leaf)
 	}
-	if len(leaves) != int(a.BucketCount) || computeMerkleRoot(leaves) != b.descriptorRoot || b.descriptors[len(leaves)-1].stateRoot != b.stateRoot ||
+	if len(leaves) != int(a.getPool(number).BucketCount) || computeMerkleRoot(leaves) != b.descriptorRoot || b.descriptors[len(leaves)-1].stateRoot != b.stateRoot ||
 		endIndex != uint64(b.transactionCount) || len(b.transfers) != int(b.transactionCount) {
 		return nil, fmt.Errorf("the descriptors or the transaction count do not match header %s", b.hash)
 	}

@@ -51,6 +51,9 @@ func (r *recorder) recordRun(ctx context.Context, o *options, local *devnet) err
 		observers.Go(func() { c.watchPayments(observerContext, createRandom(o, 1<<59+index)) })
 		observers.Go(func() { c.readStatements(observerContext, createRandom(o, 1<<58+index)) })
 	}
+	if err := r.exitBonds(ctx, o, local, directory); err != nil {
+		return err
+	}
 	if err := r.applyLoad(ctx, o, local, clients); err != nil {
 		return err
 	}

@@ -51,10 +51,10 @@ func verifyAggregate(signature []byte, keys []*blst.P1Affine, messages [][]byte)
 }
 
 // sumKeys requires at least one checker, and pool indexes only.
-func (n *network) sumKeys(checkers []uint32) *blst.P1Affine {
+func (p *pool) sumKeys(checkers []uint32) *blst.P1Affine {
 	keys := make([]*blst.P1Affine, len(checkers))
 	for index, checker := range checkers {
-		keys[index] = n.checkerKeys[checker]
+		keys[index] = p.members[checker].key
 	}
 	return blst.P1AffinesAdd(keys).ToAffine()
 }
@@ -65,10 +65,10 @@ func (n *network) verifySeal(sealed *sealedHeader) bool {
 }
 
 // drawCommittees returns the committee of each bucket in one draw.
-func (n *network) drawCommittees(seal []byte, draw uint32) [][]uint32 {
+func (p *pool) drawCommittees(seal []byte, draw uint32) [][]uint32 {
 	seed := hashTagged(tagSeed, seal)
 	key := hashTagged(tagDrawKey, seed[:], encodeU32(draw))
-	order := make([]uint32, n.CheckerCount)
+	order := make([]uint32, p.CheckerCount)
 	for index := range order {
 		order[index] = uint32(index)
 	}
@@ -86,7 +86,7 @@ func (n *network) drawCommittees(seal []byte, draw uint32) [][]uint32 {
 			last--
 		}
 	}
-	committees := make([][]uint32, n.BucketCount)
+	committees := make([][]uint32, p.BucketCount)
 	for bucket := range committees {
 		committees[bucket] = order[bucket*len(order)/len(committees) : (bucket+1)*len(order)/len(committees)]
 	}
@@ -110,22 +110,23 @@ func (n *network) verifyCertificate(encoded []byte) (*certificate, []uint32, err
 	if !n.verifySeal(&c.sealedHeader) {
 		return c, nil, errors.New("invalid seal")
 	}
-	maxListCount, _ := n.computeListLimits(c.isVersion3)
+	p := n.getPool(c.number)
+	maxListCount, _ := p.computeListLimits(c.isVersion3)
 	for index := 1; index < len(c.listSet); index++ {
 		if compareHashes(c.listSet[index-1], c.listSet[index]) >= 0 || index >= maxListCount {
 			return c, nil, fmt.Errorf("list set is not ascending or exceeds %d hashes", maxListCount)
 		}
 	}
-	signers, err := listQuorumSigners(c.signers, int(n.CheckerCount))
+	signers, err := listQuorumSigners(c.signers, int(p.CheckerCount))
 	if err != nil {
 		return c, nil, fmt.Errorf("pool: %w", err)
 	}
 	signersByDraw, hasBackup := map[uint32][]uint32{0: signers}, map[int]bool{}
 	for index, b := range c.backups {
-		if b.bucket >= n.BucketCount || b.draw < 1 || b.draw >= n.MaxDraws || index > 0 && b.bucket <= c.backups[index-1].bucket {
+		if b.bucket >= p.BucketCount || b.draw < 1 || b.draw >= n.MaxDraws || index > 0 && b.bucket <= c.backups[index-1].bucket {
 			return c, nil, fmt.Errorf("backup %d has bucket %d and draw %d", index, b.bucket, b.draw)
 		}
-		committee := n.drawCommittees(c.seal, b.draw)[b.bucket]
+		committee := p.drawCommittees(c.seal, b.draw)[b.bucket]
 		positions, err := listQuorumSigners(b.signers, len(committee))
 		if err != nil {
 			return c, nil, fmt.Errorf("backup of bucket %d: %w", b.bucket, err)
@@ -135,7 +136,7 @@ func (n *network) verifyCertificate(encoded []byte) (*certificate, []uint32, err
 		}
 		hasBackup[int(b.bucket)] = true
 	}
-	for bucket, committee := range n.drawCommittees(c.seal, 0) {
+	for bucket, committee := range p.drawCommittees(c.seal, 0) {
 		signerCount := 0
 		for _, checker := range committee {
 			signerCount += int(c.signers[checker/8] >> (checker % 8) & 1)
@@ -148,7 +149,7 @@ func (n *network) verifyCertificate(encoded []byte) (*certificate, []uint32, err
 	var messages [][]byte
 	var allSigners []uint32
 	for draw, checkers := range signersByDraw {
-		keys, messages = append(keys, n.sumKeys(checkers)), append(messages, n.buildVoteMessage(&c.sealedHeader, c.listSetHash, draw))
+		keys, messages = append(keys, p.sumKeys(checkers)), append(messages, n.buildVoteMessage(&c.sealedHeader, c.listSetHash, draw))
 		allSigners = append(allSigners, checkers...)
 	}
 	if !verifyAggregate(c.signature, keys, messages) {
@@ -158,13 +159,14 @@ func (n *network) verifyCertificate(encoded []byte) (*certificate, []uint32, err
 }
 
 func (n *network) verifyVote(sealed *sealedHeader, v *vote) bool {
+	p := n.getPool(sealed.number)
 	for index, checker := range v.checkers {
-		if checker >= n.CheckerCount || index > 0 && checker <= v.checkers[index-1] {
+		if checker >= p.CheckerCount || index > 0 && checker <= v.checkers[index-1] {
 			return false
 		}
 	}
 	return len(v.checkers) > 0 && v.headerHash == sealed.hash && v.draw < n.MaxDraws &&
-		verifyAggregate(v.signature, []*blst.P1Affine{n.sumKeys(v.checkers)}, [][]byte{n.buildVoteMessage(sealed, v.listSetHash, v.draw)})
+		verifyAggregate(v.signature, []*blst.P1Affine{p.sumKeys(v.checkers)}, [][]byte{n.buildVoteMessage(sealed, v.listSetHash, v.draw)})
 }
 
 func (n *network) verifyInclusionList(encoded []byte) (inclusionList, error) {
@@ -181,8 +183,9 @@ func (n *network) verifyInclusionList(encoded []byte) (inclusionList, error) {
 	} else if list.anchor != list.slot {
 		return list, fmt.Errorf("anchor %d is not slot %d in version 1", list.anchor, list.slot)
 	}
-	signers, err := listQuorumSigners(list.signers, int(n.CheckerCount))
-	if err == nil && !verifyAggregate(list.signature, []*blst.P1Affine{n.sumKeys(signers)}, [][]byte{message}) {
+	p := n.getPool(list.slot + 1)
+	signers, err := listQuorumSigners(list.signers, int(p.CheckerCount))
+	if err == nil && !verifyAggregate(list.signature, []*blst.P1Affine{p.sumKeys(signers)}, [][]byte{message}) {
 		err = errors.New("invalid quorum signature")
 	}
 	return list, err
@@ -193,7 +196,7 @@ func (n *network) verifyTransactionProof(h *header, encoded []byte) (Hash, byte,
 	proof, err := decodeAll(encoded, readTransactionProof)
 	id := n.computeTransferID(&proof.transfer)
 	leaf := hashTagged(tagResultLeaf, id[:], proof.encodedResult)
-	if err == nil && (!verifyMerklePath(h.descriptorRoot, proof.descriptor.leaf, proof.bucket, n.BucketCount, proof.descriptorPath) ||
+	if err == nil && (!verifyMerklePath(h.descriptorRoot, proof.descriptor.leaf, proof.bucket, n.getPool(h.number).BucketCount, proof.descriptorPath) ||
 		!verifyMerklePath(proof.descriptor.resultRoot, leaf, proof.index, proof.descriptor.transactionCount, proof.path)) {
 		err = errors.New("invalid Merkle path")
 	}
@@ -206,10 +209,11 @@ func (n *network) verifyAccountProof(h *header, address Hash, encoded []byte) (a
 	if err != nil {
 		return account{}, 0, err
 	}
-	root, bucket := h.stateRoot, n.BucketCount-1
+	p := n.getPool(h.number)
+	root, bucket := h.stateRoot, p.BucketCount-1
 	if proof.isAfterBucket {
 		root, bucket = proof.descriptor.stateRoot, proof.bucket
-		if !verifyMerklePath(h.descriptorRoot, proof.descriptor.leaf, bucket, n.BucketCount, proof.descriptorPath) {
+		if !verifyMerklePath(h.descriptorRoot, proof.descriptor.leaf, bucket, p.BucketCount, proof.descriptorPath) {
 			return account{}, 0, errors.New("invalid descriptor path")
 		}
 	}

@@ -30,7 +30,7 @@ type Options struct {
 	AccountsPath string
 	// HistoryPaths name client histories. They must be complete before the audit starts.
 	HistoryPaths []string
-	// DishonestHosts holds host indexes whose double votes count in Report.DishonestDoubleVoteCount, not as violations.
+	// DishonestHosts holds the genesis indexes of hosts whose double votes count in Report.DishonestDoubleVoteCount, not as violations.
 	DishonestHosts []int
 	// SuccessionError is the result of checking a successor genesis against the end of its predecessor.
 	SuccessionError error

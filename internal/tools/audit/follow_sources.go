@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -141,18 +142,26 @@ func (s *sourceSet) readBlock(ctx context.Context, endpoint *source, number uint
 	return fetched, nil
 }
 
-// readParticipation returns the view of the first endpoint that has one, with the names of the genesis.
+// readParticipation returns the view of the first endpoint that has one, with the names of the genesis or of node keys.
 func (s *sourceSet) readParticipation(ctx context.Context) *api.Participation {
 	for _, endpoint := range s.endpoints[:min(len(s.endpoints), streamCount)] {
 		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		view, err := endpoint.GetParticipation(requestContext)
 		cancel()
-		if err != nil || len(view.Hosts) != len(s.Chain.GetLatestEpoch().Hosts) || len(view.Producers) != len(s.Chain.GetLatestEpoch().Producers) {
+		if err != nil || len(view.Hosts) > int(max(s.Chain.GetGenesisEpoch().CheckerCount, protocol.MaxPoolSize)) || len(view.Producers) != len(s.Chain.GetLatestEpoch().Producers) {
 			continue
 		}
-		for index, host := range s.Chain.GetLatestEpoch().Hosts {
-			view.Hosts[index].Name = host.Name
+		// A name becomes a label of a metric, so it must be distinct, and no free text.
+		isFounder, isSeen := map[string]bool{}, map[string]bool{}
+		for _, host := range s.Chain.GetGenesisEpoch().Hosts {
+			isFounder[host.Name] = true
 		}
+		view.Hosts = slices.DeleteFunc(view.Hosts, func(host api.HostParticipation) bool {
+			_, keyErr := protocol.ParseHash(host.Name)
+			isDropped := isSeen[host.Name] || !isFounder[host.Name] && keyErr != nil
+			isSeen[host.Name] = true
+			return isDropped
+		})
 		for index, producer := range s.Chain.GetLatestEpoch().Producers {
 			view.Producers[index].Name = producer.Name
 		}

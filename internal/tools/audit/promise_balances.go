@@ -68,6 +68,7 @@ func (a *auditor) checkTreasury(ctx context.Context) error {
 		if err != nil || !a.report.check(PromiseServedData, state.Table.Hash() == epoch.Record.TableHash, "%s serves a wrong bond table of epoch %d", a.nodes[index].URL, epoch.Index) {
 			continue
 		}
+		a.checkBonds(epoch, &state.Table)
 		claimed, overflow := state.Table.ForfeitedTotal, uint64(0)
 		for _, bond := range state.Table.Bonds {
 			var carry uint64

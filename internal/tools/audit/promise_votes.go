@@ -208,10 +208,10 @@ func (a *auditor) compareStatements(height uint64, byHeader map[signedHeader][]s
 		a.report.update(func() { a.report.DoubleSealHeights = append(a.report.DoubleSealHeights, height) })
 	}
 	for _, checker := range isDouble.Indexes() {
-		if host := epoch.FindHost(checker); slices.Contains(a.DishonestHosts, host) {
+		if key := epoch.GetCheckerKey(checker); slices.Contains(a.DishonestHosts, findFounder(a.Chain, key)) {
 			a.report.update(func() { a.report.DishonestDoubleVoteCount++ })
 		} else {
-			a.report.addViolation(PromiseNoDoubleVote, "checker %d of host %q signed two headers at height %d", checker, epoch.Hosts[host].Name, height)
+			a.report.addViolation(PromiseNoDoubleVote, "checker %d of host %q signed two headers at height %d", checker, nameCulprit(a.Chain, key), height)
 		}
 	}
 }

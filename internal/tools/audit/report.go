@@ -50,9 +50,11 @@ type Report struct {
 	// DoubleSealHeights holds the heights at which producers sealed more than one header.
 	DoubleSealHeights []uint64 `json:"double_seal_heights"`
 	// DishonestDoubleVoteCount counts the checkers of Options.DishonestHosts that signed two headers, once per height.
-	DishonestDoubleVoteCount int      `json:"dishonest_double_vote_count"`
-	ReachableNodeCount       int      `json:"reachable_node_count"`
-	UnreachableEndpoints     []string `json:"unreachable_endpoints"`
+	DishonestDoubleVoteCount int `json:"dishonest_double_vote_count"`
+	// ForfeitedBondIDs holds the forfeited bonds of the last final block's table.
+	ForfeitedBondIDs     []uint64 `json:"forfeited_bond_ids,omitempty"`
+	ReachableNodeCount   int      `json:"reachable_node_count"`
+	UnreachableEndpoints []string `json:"unreachable_endpoints"`
 
 	mutex sync.Mutex
 	// onViolation may be nil.
@@ -96,6 +98,9 @@ func (r *Report) WriteText(writer io.Writer) {
 		for _, violation := range promise.Violations {
 			fmt.Fprintf(writer, "    %s\n", violation)
 		}
+	}
+	if len(r.ForfeitedBondIDs) > 0 {
+		fmt.Fprintf(writer, "%d bonds have forfeited their stake\n", len(r.ForfeitedBondIDs))
 	}
 	if r.DishonestDoubleVoteCount > 0 {
 		fmt.Fprintf(writer, "%d double votes by hosts that are known to be dishonest\n", r.DishonestDoubleVoteCount)
