@@ -12,7 +12,7 @@ const workingStakePercent = 70
 
 var errorStatuses = map[string]int{
 	"bad_request": 400, "not_found": 404, "wrong_role": 404, "method_not_allowed": 405, "request_timeout": 408, "nonce_used": 409,
-	"nonce_conflict": 409, "pruned": 410, "too_large": 413, "invalid_transfer": 422, "invalid_fraud_proof": 422, "unknown_sender": 422,
+	"nonce_conflict": 409, "pruned": 410, "too_large": 413, "invalid_transfer": 422, "invalid_fraud_proof": 422, "invalid_notice": 422, "unknown_sender": 422,
 	"expired": 422, "overloaded": 429, "sender_limit": 429, "not_ready": 503,
 }
 
