@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/consensus/notices"
 	"github.com/sitarapay/bucketchain/internal/monitoring/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -87,6 +88,10 @@ func (h *Host) SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudErro
 
 // SubmitNotices implements service.Node.
 func (h *Host) SubmitNotices(submitted []protocol.Notice) error {
+	if !h.notices.ChangesMembers {
+		return notices.ErrFixedMembers
+	}
+
 	return h.notices.SubmitNotices(submitted)
 }
 
