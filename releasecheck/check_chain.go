@@ -164,7 +164,7 @@ func checkNoDoubleVote(a *analysis, p *promiseResult) {
 		members := a.getPool(h.number).members
 		for _, checker := range checkers {
 			other, hasSigned := signed[h.height][members[checker].key]
-			p.require(!hasSigned || other == h.hash, "checker %d of number %d signed two headers at height %d", checker, h.number, h.height)
+			p.require(!hasSigned || other == h.hash, "checker %d signed 2 headers at height %d", checker, h.height)
 			signed[h.height][members[checker].key] = h.hash
 		}
 	}

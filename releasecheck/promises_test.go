@@ -91,6 +91,7 @@ var doctoredRecords = []struct {
 		f.appendBlock(22_000)
 		f.addVote(f.headers[7], 3)
 	}},
+	{exitPromise, "the exits precede version 3", func(f *fixture) { f.ExitedBonds = []int{1} }},
 	{"no_double_vote", "checker 3 signed 2 headers at height 1", func(f *fixture) { f.addVote(f.createSibling(1), 3) }},
 	{"no_double_vote", "checker 5 signed 2 headers at height 4", func(f *fixture) { f.addVote(f.createSibling(4), 5) }},
 	{"no_double_vote", "is not that of bucket", func(f *fixture) { f.Votes[0].Buckets = []VotedBucket{{Root: Hash{1}}} }},

@@ -287,7 +287,8 @@ func TestStoredVotesForAnInvalidBucketConvictOnlyItsCommitteeWithOneNoticeForEac
 	}))
 	committees := c.Chain.GetLatestEpoch().NewCommittees(block.Sealed.Seed())
 	expected := slices.DeleteFunc(slices.Clone(checkers), func(checker uint32) bool {
-		return !(checker < 40 && slices.Contains(committees.Draw(0).Committee(bucket), checker) || checker >= 50 && slices.Contains(committees.Draw(1).Committee(bucket), checker))
+		draw := checker / 50
+		return checker >= 40 && checker < 50 || !slices.Contains(committees.Draw(draw).Committee(bucket), checker)
 	})
 	c.requireChanges(gracePeriod, sectionGuilty, expected...)
 	if count := len(c.nodes[0].store.getCurrent().entries); count != 2 {

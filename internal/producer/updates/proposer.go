@@ -32,9 +32,9 @@ const (
 // Options are a Proposer's dependencies.
 type Options struct {
 	*environment.Environment
-	Epochs *epochs.Follower
+	Epochs  *epochs.Follower
 	Notices *notices.Exchange
-	Ledger *ledger.Ledger
+	Ledger  *ledger.Ledger
 	// IsAbsent reports whether a host of the current epoch is disconnected or overdue with a vote.
 	IsAbsent func(host wire.Peer) bool
 }
