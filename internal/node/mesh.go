@@ -10,20 +10,24 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
-// openMesh sets addressBook, network, overlay and router, and returns the count of file descriptors that the mesh needs.
+// openMesh sets addressBook, announcements, network, overlay and router, and returns the count of file descriptors that the mesh needs.
 func (p *process) openMesh(ctx context.Context) (socketCount int, err error) {
 	book, err := p.loadAddressBook(ctx)
 	if err != nil {
 		return 0, err
 	}
 	options := transport.Config{ChainID: p.Chain.ID, Directory: p.Directory, Key: p.Keys.NodeKey, Logger: p.logger}
-	options.Addresses, options.Overlay = book.Resolve(p.Directory)
+	listed, pinnedHosts := book.Resolve(p.Directory)
+	isListed := func(peer wire.Peer) bool { return listed[p.Directory.GetMember(peer).Key] != "" }
+	p.announcements = p.openAddressGossip(isListed)
+	options.Addresses, options.GetAnnouncedAddress = listed, p.announcements.GetAddress
+	options.Overlay = p.Directory.NewOpenOverlay(isListed, func(peer wire.Peer) bool { return p.announcements.GetAddress(p.Directory.GetMember(peer).Key) != "" }, pinnedHosts)
 	if p.overlay = options.Overlay; p.isLeaf() {
 		var names []string
 		for _, uplink := range p.overlay.GetUplinks(p.getPeer()) {
 			names = append(names, options.Directory.GetMember(uplink).Name)
 		}
-		p.logger.Info("running as a leaf, because the address book has no address for this host", "uplinks", names)
+		p.logger.Info("running as a leaf, because neither the address book nor public_address has an address for this host", "uplinks", names)
 	} else {
 		if options.Listener, err = p.listen("mesh_address", p.config.MeshAddress); err != nil {
 			return 0, err
@@ -58,8 +62,11 @@ func (p *process) getRoleNetwork() wire.Network {
 // wrapHandler returns the receiver of the network's events.
 func (p *process) wrapHandler(machine wire.Handler) wire.Handler {
 	handler := applyWrapper(p.hooks.WrapHandler, machine)
-	if p.router == nil {
-		return handler
+	if p.router != nil {
+		handler = p.router.WrapHandler(handler)
 	}
-	return p.router.WrapHandler(handler)
+	if p.announcements != nil {
+		handler = p.announcements.Start(p.network, handler)
+	}
+	return handler
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/gateway/upstream"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/p2p/addresses"
 	"github.com/sitarapay/bucketchain/internal/p2p/router"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
@@ -55,8 +56,9 @@ type process struct {
 	router   *router.Router
 	registry *prometheus.Registry
 
-	// addressBook is nil on a gateway.
-	addressBook *api.AddressBook
+	// addressBook and announcements are nil on a gateway.
+	addressBook   *api.AddressBook
+	announcements *addresses.Gossip
 
 	apiListener, profilingListener net.Listener
 	// serveBackups is nil on a host.

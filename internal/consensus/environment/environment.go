@@ -56,7 +56,9 @@ type Environment struct {
 
 	finalNumber *atomic.Uint64
 	// knownNumber is the highest number whose epoch Chain is known to have.
-	knownNumber     uint64
+	knownNumber uint64
+	// overlayRevision is that of the last RefreshMembers.
+	overlayRevision uint64
 	requests        *verification.Queue
 	invalidMessages prometheus.Counter
 }
@@ -75,7 +77,7 @@ func New(loop eventloop.Loop, options Options) *Environment {
 
 // RefreshMembers applies a change of the directory or the overlay to Producers, Hosts and NeighborHosts.
 func (e *Environment) RefreshMembers() {
-	e.Hosts = e.Directory.ListHosts()
+	e.Hosts, e.overlayRevision = e.Directory.ListHosts(), e.Overlay.GetRevision()
 	if producers := slices.DeleteFunc(slices.Clone(e.Directory.ListProducers()), func(peer wire.Peer) bool { return peer == e.Self }); !slices.Equal(producers, e.Producers) {
 		e.Producers = producers
 	}
@@ -85,6 +87,13 @@ func (e *Environment) RefreshMembers() {
 	}
 	if !e.Directory.IsProducer(e.Self) && !slices.Contains(e.NeighborHosts, e.Self) && e.Overlay != nil {
 		e.NeighborHosts = append(e.NeighborHosts, e.Self)
+	}
+}
+
+// FollowOverlay calls RefreshMembers if the overlay has changed, as it does when a host announces an address.
+func (e *Environment) FollowOverlay() {
+	if e.Overlay.GetRevision() != e.overlayRevision {
+		e.RefreshMembers()
 	}
 }
 

@@ -162,7 +162,7 @@ func (f *Follower) findRecord(hash protocol.Hash) *protocol.EpochRecord {
 
 // Tick repeats the requests that have had no answer.
 func (f *Follower) Tick() {
-	if !f.isEnabled() {
+	if f.FollowOverlay(); !f.isEnabled() {
 		return
 	}
 	f.expireDownload()

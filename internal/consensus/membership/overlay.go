@@ -28,10 +28,10 @@ const defaultPinnedCount = 4
 // connect only to their uplinks. Every node computes it from its address book and the admitted nodes, so it follows the
 // directory. A nil Overlay has no leaves. It is safe for concurrent use.
 type Overlay struct {
-	directory        *Directory
-	hasAddress       func(wire.Peer) bool
-	configuredPinned []wire.Peer
-	current          atomic.Pointer[layout]
+	directory            *Directory
+	hasAddress, isListed func(wire.Peer) bool
+	configuredPinned     []wire.Peer
+	current              atomic.Pointer[layout]
 	// writeMutex serializes the writers of current.
 	writeMutex sync.Mutex
 }
@@ -53,7 +53,14 @@ type layout struct {
 // NewOverlay makes a leaf of each host without an address. It ignores the elements of pinnedHosts that are not mesh hosts.
 // It returns nil if no node has an address, or if no host is a leaf and none can join. hasAddress must be safe for concurrent use.
 func (d *Directory) NewOverlay(hasAddress func(wire.Peer) bool, pinnedHosts []wire.Peer) *Overlay {
-	o := &Overlay{directory: d, hasAddress: hasAddress, configuredPinned: pinnedHosts}
+	return d.NewOpenOverlay(hasAddress, func(wire.Peer) bool { return false }, pinnedHosts)
+}
+
+// NewOpenOverlay is NewOverlay in which a node has an address if the address book lists one or it has announced one.
+// Any host can announce one, so such a host is pinned by default only if no listed mesh host is left.
+func (d *Directory) NewOpenOverlay(isListed, isAnnounced func(wire.Peer) bool, pinnedHosts []wire.Peer) *Overlay {
+	o := &Overlay{directory: d, isListed: isListed, configuredPinned: pinnedHosts}
+	o.hasAddress = func(peer wire.Peer) bool { return isListed(peer) || isAnnounced(peer) }
 	if l := o.updateLayout(true); !l.hasLeaves && !d.CanChange() || len(l.producers)+len(l.unpinnedHosts)+len(l.pinnedHosts) == 0 {
 		return nil
 	}
@@ -114,7 +121,7 @@ func (o *Overlay) computeLayout(r *roster) *layout {
 		slices.SortFunc(peers, func(left, right wire.Peer) int { return cmp.Compare(l.getNodeID(left), l.getNodeID(right)) })
 	}
 	if len(l.pinnedHosts) == 0 {
-		l.pinDefaultHosts(chain)
+		l.pinDefaultHosts(chain, o.isListed)
 	}
 	return l
 }
@@ -124,10 +131,14 @@ func (l *layout) getNodeID(admitted wire.Peer) uint32 {
 	return id
 }
 
-func (l *layout) pinDefaultHosts(chain *protocol.Chain) {
+func (l *layout) pinDefaultHosts(chain *protocol.Chain, isListed func(wire.Peer) bool) {
 	var classes [defaultPinnedCount][]wire.Peer
 	genesis := l.roster.epochs[0]
+	hasListed := slices.ContainsFunc(l.unpinnedHosts, isListed)
 	for _, host := range l.unpinnedHosts {
+		if hasListed && !isListed(host) {
+			continue
+		}
 		class := (l.getNodeID(host) - uint32(len(genesis.Producers))) % defaultPinnedCount
 		classes[class] = append(classes[class], host)
 	}

@@ -43,7 +43,7 @@ type Config struct {
 	Gateway  gateway.Settings  `toml:"gateway"`
 }
 
-// Common is the part that every role has. A gateway uses neither the files nor MeshAddress.
+// Common is the part that every role has. A gateway uses neither the files, MeshAddress nor PublicAddress.
 type Common struct {
 	Version       int    `toml:"version" comment:"Version of this file's format. Relative paths below start at this file's directory."`
 	GenesisFile   string `toml:"genesis_file" comment:"The network's genesis."`
@@ -53,6 +53,7 @@ type Common struct {
 	DataDirectory string `toml:"data_directory" comment:"Everything that the node stores. One process uses it at a time."`
 
 	MeshAddress      string `toml:"mesh_address" comment:"The host and port to listen on for other nodes. Only nodes in the genesis pass its mutual TLS handshake. A leaf ignores it."`
+	PublicAddress    string `toml:"public_address" comment:"The host and port at which other nodes reach mesh_address. The node announces it, so no address book needs an entry, and a host becomes a mesh host. Empty announces nothing."`
 	ProfilingAddress string `toml:"profiling_address" comment:"Address of /debug/pprof, such as '127.0.0.1:6060'. It has no authentication. Empty turns it off."`
 
 	LogLevel  slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
@@ -133,6 +134,7 @@ func (c *Config) Validate() error {
 	check(c.KeysFile != "", "keys_file", c.KeysFile, "a path")
 	check(c.DataDirectory != "", "data_directory", c.DataDirectory, "a path")
 	check(isAddress(c.MeshAddress), "mesh_address", c.MeshAddress, "host:port")
+	check(c.PublicAddress == "" || CheckMeshAddress(c.PublicAddress) == nil, "public_address", c.PublicAddress, "host:port or an empty string")
 	check(isAddress(c.HTTP.Address), "http.address", c.HTTP.Address, "host:port")
 	check(c.ProfilingAddress == "" || isAddress(c.ProfilingAddress), "profiling_address", c.ProfilingAddress, "host:port or an empty string")
 	check(c.LogFormat == "text" || c.LogFormat == "json", "log_format", c.LogFormat, `"text" or "json"`)

@@ -43,7 +43,9 @@ func FuzzAddressBookGivesEveryUplinkAnAddress(f *testing.F) {
 			}
 			return
 		}
-		addresses, overlay := book.Resolve(membership.NewChainDirectory(chain))
+		directory := membership.NewChainDirectory(chain)
+		addresses, pinnedHosts := book.Resolve(directory)
+		overlay := directory.NewOverlay(func(peer wire.Peer) bool { return addresses[directory.GetMember(peer).Key] != "" }, pinnedHosts)
 		for _, host := range positions.ListHosts(chain) {
 			if overlay.IsLeaf(host) && slices.ContainsFunc(overlay.GetUplinks(host)[:], func(uplink wire.Peer) bool { return CheckMeshAddress(addresses[members[uplink].Key]) != nil }) {
 				t.Fatalf("an uplink of %s has no valid address", members[host].Name)

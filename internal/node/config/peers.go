@@ -4,13 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
-	"strconv"
-	"strings"
-	"unicode"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/p2p/addresses"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -29,8 +26,7 @@ type peersFile struct {
 
 // CheckMeshAddress returns an error unless address is a host and port that a peer can dial.
 func CheckMeshAddress(address string) error {
-	host, portText, _ := net.SplitHostPort(address)
-	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || host == "" || strings.ContainsFunc(host, unicode.IsSpace) || port == 0 {
+	if !addresses.IsDialable(address) {
 		return fmt.Errorf("mesh address is %q, expected host:port, such as \"node1.example.com:%d\"", address, DefaultMeshPort)
 	}
 	return nil
@@ -80,18 +76,17 @@ func (b *AddressBook) Validate(members []membership.Member) error {
 	return nil
 }
 
-// Resolve returns the address of each node key that has one, and the overlay, which is nil without leaves.
-func (b *AddressBook) Resolve(directory *membership.Directory) (map[protocol.PublicKey]string, *membership.Overlay) {
-	addresses := map[protocol.PublicKey]string{}
-	var pinnedHosts []wire.Peer
+// Resolve returns the address of each node key that has one, and the pinned hosts.
+func (b *AddressBook) Resolve(directory *membership.Directory) (listed map[protocol.PublicKey]string, pinnedHosts []wire.Peer) {
+	listed = map[protocol.PublicKey]string{}
 	for peer := range wire.Peer(directory.CountMembers()) {
 		if member := directory.GetMember(peer); b.Peers[member.Name] != "" {
-			if addresses[member.Key] = b.Peers[member.Name]; slices.Contains(b.Pinned, member.Name) {
+			if listed[member.Key] = b.Peers[member.Name]; slices.Contains(b.Pinned, member.Name) {
 				pinnedHosts = append(pinnedHosts, peer)
 			}
 		}
 	}
-	return addresses, directory.NewOverlay(func(peer wire.Peer) bool { return addresses[directory.GetMember(peer).Key] != "" }, pinnedHosts)
+	return listed, pinnedHosts
 }
 
 // Save atomically writes b to path.

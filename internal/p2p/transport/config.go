@@ -24,6 +24,8 @@ type Config struct {
 	Directory *membership.Directory
 	// Addresses maps node keys to the host:port to dial. A node without an address must dial this one.
 	Addresses map[protocol.PublicKey]string
+	// GetAnnouncedAddress, if not nil, overrides Addresses with any result but "". It must be safe for concurrent use.
+	GetAnnouncedAddress func(protocol.PublicKey) string
 	// Overlay is nil without leaves.
 	Overlay *membership.Overlay
 	// Listener accepts the peers' TCP connections. Run closes it. It is nil on a leaf.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"time"
@@ -23,7 +24,11 @@ func (m *Mesh) scheduleDial(peer wire.Peer) {
 }
 
 func (m *Mesh) getAddress(peer wire.Peer) string {
-	return m.config.Addresses[m.config.Directory.GetMember(peer).Key]
+	key := m.config.Directory.GetMember(peer).Key
+	if m.config.GetAnnouncedAddress == nil {
+		return m.config.Addresses[key]
+	}
+	return cmp.Or(m.config.GetAnnouncedAddress(key), m.config.Addresses[key])
 }
 
 func (m *Mesh) dial(peer wire.Peer) {

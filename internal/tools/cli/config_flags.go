@@ -19,6 +19,7 @@ type overrideFlag struct{ name, key string }
 var commonOverrides = []overrideFlag{
 	{"data-dir", "data_directory"},
 	{"mesh-address", "mesh_address"},
+	{"public-address", "public_address"},
 	{"api-address", "http.address"},
 	{"profiling-address", "profiling_address"},
 	{"log-level", "log_level"},

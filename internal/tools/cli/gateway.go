@@ -13,7 +13,7 @@ import (
 // newGatewayFlags is NewConfigFlags for a gateway, which needs no configuration file.
 func newGatewayFlags(command *cobra.Command) *ConfigFlags {
 	flags := NewConfigFlags(command)
-	flags.path, command.Flag("config").DefValue, command.Flag("mesh-address").Hidden = "", "", true
+	flags.path, command.Flag("config").DefValue, command.Flag("mesh-address").Hidden, command.Flag("public-address").Hidden = "", "", true, true
 	return flags
 }
 
