@@ -28,7 +28,10 @@ type Config struct {
 	// Endpoints are API URLs of producers and checker hosts. Without hosts a censored transfer cannot be listed.
 	// Without any endpoint the client only verifies receipts.
 	Endpoints []string
-	Store     Store
+	// PreferredEndpoints names those of Endpoints that are asked first while they work, such as the gateways of the
+	// user's city. Without any, a client starts at a random endpoint, however distant.
+	PreferredEndpoints []string
+	Store              Store
 	// HTTPClient defaults to NewHTTPClient.
 	HTTPClient *http.Client
 	// HedgeDelay is the least time that a request may stay unanswered before it also goes to the next endpoint.
@@ -88,7 +91,7 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	if config.GenesisHash == (protocol.Hash{}) || config.Store == nil {
 		return nil, errors.New("Config.GenesisHash and Config.Store are required")
 	}
-	endpoints, err := newEndpointSet(config.Endpoints, config.HTTPClient)
+	endpoints, err := newEndpointSet(config.Endpoints, config.PreferredEndpoints, config.HTTPClient)
 	if err != nil {
 		return nil, err
 	}

@@ -59,7 +59,7 @@ func (c *Client) openGenesis(ctx context.Context) error {
 // DownloadGenesis returns the light genesis with config.GenesisHash from config.Endpoints. It stores nothing,
 // and does not verify the predecessor certificate of a successor.
 func DownloadGenesis(ctx context.Context, config Config) (*protocol.LightGenesis, error) {
-	endpoints, err := newEndpointSet(config.Endpoints, config.HTTPClient)
+	endpoints, err := newEndpointSet(config.Endpoints, config.PreferredEndpoints, config.HTTPClient)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"hash/maphash"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -32,11 +34,12 @@ const (
 
 // endpointSet orders one client's endpoints. The order affects only speed.
 type endpointSet struct {
-	// endpoints, discovery and roles, which holds each endpoint's api.Role, are shared with forks.
-	endpoints  []*Endpoint
-	roles      []atomic.Value
-	discovery  *roleDiscovery
-	httpClient *http.Client
+	// endpoints, isPreferred, discovery and roles, which holds each endpoint's api.Role, are shared with forks.
+	endpoints   []*Endpoint
+	isPreferred []bool
+	roles       []atomic.Value
+	discovery   *roleDiscovery
+	httpClient  *http.Client
 	// seed fixes a random order, which spreads clients over the endpoints and lets each reuse its connection.
 	seed maphash.Seed
 	// failureTimes maps an Endpoint.base to the time of its latest failure.
@@ -53,19 +56,27 @@ type roleDiscovery struct {
 	isRunning atomic.Bool
 }
 
-func newEndpointSet(urls []string, httpClient *http.Client) (*endpointSet, error) {
-	set := &endpointSet{roles: make([]atomic.Value, len(urls)), discovery: &roleDiscovery{}}
+func newEndpointSet(urls, preferredURLs []string, httpClient *http.Client) (*endpointSet, error) {
+	set := &endpointSet{isPreferred: make([]bool, len(urls)), roles: make([]atomic.Value, len(urls)), discovery: &roleDiscovery{}}
 	for _, url := range urls {
 		if err := CheckEndpointURL(url); err != nil {
 			return nil, err
 		}
 		set.endpoints = append(set.endpoints, NewEndpoint(url, nil))
 	}
+	for position, url := range preferredURLs {
+		preferred := NewEndpoint(url, nil)
+		index := slices.IndexFunc(set.endpoints, func(endpoint *Endpoint) bool { return endpoint.URL == preferred.URL })
+		if index < 0 {
+			return nil, fmt.Errorf("preferred endpoint %d of %d is not one of the endpoints", position+1, len(preferredURLs))
+		}
+		set.isPreferred[index] = true
+	}
 	return set.fork(httpClient), nil
 }
 
 func (s *endpointSet) fork(httpClient *http.Client) *endpointSet {
-	return &endpointSet{endpoints: s.endpoints, roles: s.roles, discovery: s.discovery, httpClient: cmp.Or(httpClient, defaultHTTPClient), seed: maphash.MakeSeed()}
+	return &endpointSet{endpoints: s.endpoints, isPreferred: s.isPreferred, roles: s.roles, discovery: s.discovery, httpClient: cmp.Or(httpClient, defaultHTTPClient), seed: maphash.MakeSeed()}
 }
 
 func (s *endpointSet) recordFailure(endpoint *Endpoint) {
@@ -115,33 +126,42 @@ func (s *endpointSet) bindEndpoint(index int) *Endpoint {
 }
 
 // listEndpoints returns the endpoints that may have role: first those that have stated it, each group in the
-// client's order, with recent failures last and the most recent at the very end.
+// client's order after its preferred ones, with recent failures last and the most recent at the very end.
 func (s *endpointSet) listEndpoints(role api.Role) []*Endpoint {
-	return s.sortEndpoints(role, s.seed, maxAttemptCount)
+	return s.sortEndpoints(role, s.getRank, maxAttemptCount)
 }
 
 // listAllEndpoints is listEndpoints without the limit of maxAttemptCount, for data that only one endpoint may have.
 func (s *endpointSet) listAllEndpoints(role api.Role) []*Endpoint {
-	return s.sortEndpoints(role, s.seed, len(s.endpoints))
+	return s.sortEndpoints(role, s.getRank, len(s.endpoints))
 }
 
 // sampleEndpoints is listEndpoints in a new random order, for requests whose repetition must reach other nodes.
 func (s *endpointSet) sampleEndpoints(role api.Role) []*Endpoint {
-	return s.sortEndpoints(role, maphash.MakeSeed(), maxAttemptCount)
+	return s.sortEndpoints(role, func(int) uint64 { return rand.Uint64() }, maxAttemptCount)
+}
+
+// getRank returns an endpoint's sort key in the client's order. The highest bit is clear for a preferred one.
+func (s *endpointSet) getRank(index int) uint64 {
+	rank := maphash.Comparable(s.seed, index) >> 1
+	if !s.isPreferred[index] {
+		rank |= 1 << 63
+	}
+	return rank
 }
 
 // sortEndpoints first repeats the discovery if one call cannot try every candidate, and none is known to serve role.
 // That follows a start without a network.
-func (s *endpointSet) sortEndpoints(role api.Role, seed maphash.Seed, maxCount int) []*Endpoint {
-	endpoints, needsDiscovery := s.selectEndpoints(role, seed, maxCount)
+func (s *endpointSet) sortEndpoints(role api.Role, getRank func(index int) uint64, maxCount int) []*Endpoint {
+	endpoints, needsDiscovery := s.selectEndpoints(role, getRank, maxCount)
 	if needsDiscovery {
 		s.discoverRoles(context.Background(), 0, rediscoveryTimeout)
-		endpoints, _ = s.selectEndpoints(role, seed, maxCount)
+		endpoints, _ = s.selectEndpoints(role, getRank, maxCount)
 	}
 	return endpoints
 }
 
-func (s *endpointSet) selectEndpoints(role api.Role, seed maphash.Seed, maxCount int) (_ []*Endpoint, needsDiscovery bool) {
+func (s *endpointSet) selectEndpoints(role api.Role, getRank func(index int) uint64, maxCount int) (_ []*Endpoint, needsDiscovery bool) {
 	type candidate struct {
 		index, group int
 		failureTime  time.Time
@@ -153,7 +173,7 @@ func (s *endpointSet) selectEndpoints(role api.Role, seed maphash.Seed, maxCount
 		if role != anyRole && statedRole != anyRole && statedRole != role {
 			continue
 		}
-		next := candidate{index: index, rank: maphash.Comparable(seed, index)}
+		next := candidate{index: index, rank: getRank(index)}
 		if failureTime, exists := s.failureTimes.Load(endpoint.base); exists && time.Since(failureTime.(time.Time)) < penaltyPeriod {
 			next.failureTime = failureTime.(time.Time)
 		}

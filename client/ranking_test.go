@@ -5,11 +5,13 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
@@ -59,5 +61,33 @@ func TestGetReceiptAsksEveryHost(t *testing.T) {
 	for range 5 { // each fork has a new order
 		_, err := lightClient.Fork(nil).GetReceipt(f.ctx, id)
 		f.requireSuccess(err)
+	}
+}
+
+func TestPreferredEndpointIsAskedFirstWhileItWorks(t *testing.T) {
+	f, log := newFixture(t), &requestLog{}
+	preferred := f.Producers[1]
+	f.config.HedgeDelay, f.config.PreferredEndpoints = time.Minute, []string{preferred.URL + "/"}
+	base := f.openClient()
+	deliverTransfer := func(nonce uint64) {
+		_, err := base.Fork(nil).Deliver(f.ctx, new(f.NewTransfer(0, 1, 1, nonce)), client.DeliveryOptions{})
+		f.requireSuccess(err)
+	}
+	testapi.SetBehavior(log.wrapBehavior(nil), f.Producers...)
+	for nonce := range uint64(20) {
+		deliverTransfer(nonce)
+	}
+	if requests := slices.Compact(log.listRequests("POST")); len(requests) != 1 || !strings.HasSuffix(requests[0], " "+preferred.Listener.Addr().String()) {
+		t.Fatalf("requests are %q, expected all at %s", requests, preferred.URL)
+	}
+	testapi.SetBehavior(testapi.Refuse(api.CodeNotReady), preferred)
+	deliverTransfer(20)
+}
+
+func TestPreferredEndpointMustBeAnEndpoint(t *testing.T) {
+	f := newFixture(t)
+	f.config.PreferredEndpoints = []string{"http://gateway.invalid"}
+	if _, err := client.Open(f.ctx, f.config); err == nil || !strings.Contains(err.Error(), "preferred endpoint 1 of 1") {
+		t.Errorf("the error is %v", err)
 	}
 }

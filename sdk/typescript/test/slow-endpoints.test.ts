@@ -102,3 +102,14 @@ test('a page takes its locks although localStorage is full or turned off', async
     assert.equal(await runWithLock('key', () => Promise.resolve(1)), 1);
   }
 });
+
+test('a preferred endpoint is asked first while it works', async () => {
+  const network = new MockNetwork();
+  const client = await network.openClient({ preferredUrls: ['http://producer1.invalid/'] });
+  await client.getAccount(getTestAddress(0));
+  assert.deepEqual(network.requestLog.filter((request) => !request.startsWith('producer1')), []);
+  network.behaviors.producer1 = neverRespond;
+  await client.getAccount(getTestAddress(0));
+  assert.ok(network.requestLog.some((request) => request.startsWith('producer0')));
+  await assert.rejects(network.openClient({ preferredUrls: ['http://other.invalid'] }), { code: 'invalid_argument', message: /preferredUrls\[0\]/ });
+});

@@ -1,4 +1,5 @@
-import { BucketchainError, hasErrorCode } from '../errors.ts';
+import { BucketchainError, hasErrorCode, requireCondition } from '../errors.ts';
+import { parseEndpointUrl } from './endpoint-url.ts';
 import { EndpointError, isEndpointFault, type Endpoint, type RequestOptions } from './endpoint.ts';
 import { createDeadline, sleepExtensibly, waitForAbort, waitForStall, type HedgeTimer } from './timers.ts';
 
@@ -15,6 +16,16 @@ export type EndpointPool = Endpoint[];
 /** Returns `endpoints` in a random order. A client keeps one, which spreads clients over the endpoints and lets each reuse its connection. */
 export function shuffleEndpoints(endpoints: Endpoint[]): EndpointPool {
   return endpoints.map((endpoint) => ({ endpoint, rank: Math.random() })).sort((left, right) => left.rank - right.rank).map(({ endpoint }) => endpoint);
+}
+
+/** Returns `pool` with the endpoints of `preferredUrls` first. Both parts keep their order. */
+export function preferEndpoints(pool: EndpointPool, preferredUrls: string[]): EndpointPool {
+  const baseUrls = preferredUrls.map((url, index) => {
+    const { baseUrl } = parseEndpointUrl(url, `preferredUrls[${index}]`);
+    requireCondition(pool.some((endpoint) => endpoint.url === baseUrl), 'invalid_argument', `preferredUrls[${index}] is not one of producerUrls`);
+    return baseUrl;
+  });
+  return [...pool.filter(({ url }) => baseUrls.includes(url)), ...pool.filter(({ url }) => !baseUrls.includes(url))];
 }
 
 export function penalizeEndpoint(endpoint: Endpoint): void {

@@ -11,7 +11,7 @@ import { verifyReceipt } from './answers.ts';
 import { bootstrapVerifier } from './bootstrap.ts';
 import { ChainReader } from './chain-reader.ts';
 import { Endpoint } from './endpoint.ts';
-import { shuffleEndpoints } from './failover.ts';
+import { preferEndpoints, shuffleEndpoints } from './failover.ts';
 import { GenesisCache } from './genesis-cache.ts';
 import { MAX_HISTORY_PAGE_LENGTH, readHistoryPage, type EndpointPage, type HistoryPage } from './history.ts';
 import { Lineage, type EpochSource, type GenesisSource } from './lineage.ts';
@@ -29,6 +29,8 @@ export interface ClientOptions {
   genesisHash: Hex;
   /** Base URLs. Each client uses them in its own random order. */
   producerUrls: string[];
+  /** Those of `producerUrls` that are asked first while they work, such as the gateways of the user's city. */
+  preferredUrls?: string[];
   /** Base URLs. Without any, a censored payment cannot get an inclusion list. */
   checkerUrls?: string[];
   storage: KeyValueStorage;
@@ -86,7 +88,7 @@ export class LightClient extends ChainReader {
   static async open(options: ClientOptions): Promise<LightClient> {
     const { storage, storagePrefix = 'bucketchain/', requestTimeoutMs = 5000, maxGenesisSize = 8 << 20, onConflict } = options;
     const createPool = (name: 'producerUrls' | 'checkerUrls') => shuffleEndpoints((options[name] ?? []).map((url, index) => new Endpoint(url, `${name}[${index}]`, requestTimeoutMs, options.fetch)));
-    const [producers, checkers] = [createPool('producerUrls'), createPool('checkerUrls')];
+    const [producers, checkers] = [preferEndpoints(createPool('producerUrls'), options.preferredUrls ?? []), createPool('checkerUrls')];
     const genesisHash = parseHash(options.genesisHash, 'genesisHash');
     const cache = new GenesisCache(storage, storagePrefix, options.nativeVerifier);
     const lineage = new Lineage(cache, options.getPredecessorGenesis, options.getPredecessorEpochs);
