@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -21,8 +22,8 @@ const (
 	// feedRetryInterval is the least time between two feeds from one source.
 	feedRetryInterval = time.Second
 	feedCheckInterval = 50 * time.Millisecond
-	// homeRetryInterval is the time after which the nearest source replaces another feed again, once its own has ended.
-	homeRetryInterval = 30 * time.Second
+	// preferredRetryInterval is the time after which a preferred source replaces another feed again, once its own has ended.
+	preferredRetryInterval = 30 * time.Second
 )
 
 // ReportTimelyBlock records that an upstream has pushed a final block that this gateway had not long committed.
@@ -35,8 +36,8 @@ func (s *Set) ReportTimelyBlock(peer wire.Peer) {
 // ReportFetchedBlock records that no feed has supplied a final block in time.
 func (s *Set) ReportFetchedBlock() { s.hasFetchedBlock.Store(true) }
 
-// endOldestFeed ends one feed, unless any has started within the feed timeout.
-func (s *Set) endOldestFeed(startTimes map[*Node]time.Time) {
+// endOldestFeed ends one feed other than that of kept, which may be nil, unless any has started within the feed timeout.
+func (s *Set) endOldestFeed(startTimes map[*Node]time.Time, kept *Node) {
 	var oldest *time.Timer
 	var oldestAge time.Duration
 	for node, startTime := range startTimes {
@@ -44,7 +45,7 @@ func (s *Set) endOldestFeed(startTimes map[*Node]time.Time) {
 		if age < s.getFeedTimeout() {
 			return
 		}
-		if watchdog := node.feedWatchdog.Load(); watchdog != nil && age > oldestAge {
+		if watchdog := node.feedWatchdog.Load(); watchdog != nil && node != kept && age > oldestAge {
 			oldest, oldestAge = watchdog, age
 		}
 	}
@@ -53,12 +54,34 @@ func (s *Set) endOldestFeed(startTimes map[*Node]time.Time) {
 	}
 }
 
+func (n *Node) hasFeed() bool { return n.feedWatchdog.Load() != nil }
+
+// selectPreferredFeed returns a source that should have a feed and lacks one, or nil. That is the home, or else one at
+// another site if none there has a feed. kept is the source whose feed it must not replace, or nil.
+func selectPreferredFeed(sources []*Node, startTimes map[*Node]time.Time) (preferred, kept *Node) {
+	isDue := func(node *Node) bool {
+		return !node.hasFeed() && time.Since(startTimes[node]) >= preferredRetryInterval
+	}
+	home := sources[0]
+	remote := listRemoteNodes(sources, home)
+	if index := slices.IndexFunc(remote, (*Node).hasFeed); index >= 0 {
+		kept = remote[index]
+	}
+	switch {
+	case isDue(home):
+		return home, kept
+	case kept == nil && len(remote) > 0 && remote[0] == sources[1] && isDue(remote[0]):
+		return remote[0], home
+	}
+	return nil, nil
+}
+
 func (s *Set) getFeedTimeout() time.Duration {
 	return feedTimeout + 3*s.Chain.GetLatestEpoch().BlockInterval()
 }
 
-// runFeeds keeps feedCount feeds open until ctx is cancelled. One is from the nearest source, its home, unless that
-// has failed. Any other new one is from the source that has waited longest.
+// runFeeds keeps feedCount feeds open until ctx is cancelled. One is from the nearest source, its home, and one
+// from another site, so that the loss of a site stops only one. If those have failed, a new one is from the source that has waited longest.
 //
 // Gateways that feed only each other keep their watchdogs alive with the blocks that one of them has fetched. So a
 // gateway that has to fetch blocks replaces a feed, until it has tried every source.
@@ -69,23 +92,20 @@ func (s *Set) runFeeds(ctx context.Context) {
 		hasFetchedBlock := s.hasFetchedBlock.Swap(false)
 		sources := s.RankNodes(false)
 		idle := slices.DeleteFunc(slices.Clone(sources), func(node *Node) bool {
-			return node.feedWatchdog.Load() != nil || time.Since(startTimes[node]) < feedRetryInterval
+			return node.hasFeed() || time.Since(startTimes[node]) < feedRetryInterval
 		})
 		if len(idle) == 0 {
 			continue
 		}
-		node := slices.MinFunc(idle, func(a, b *Node) int { return startTimes[a].Compare(startTimes[b]) })
-		isHomeDue := idle[0] == sources[0] && time.Since(startTimes[sources[0]]) >= homeRetryInterval
-		if isHomeDue {
-			node = sources[0]
-		}
+		preferred, kept := selectPreferredFeed(sources, startTimes)
+		node := cmp.Or(preferred, slices.MinFunc(idle, func(a, b *Node) int { return startTimes[a].Compare(startTimes[b]) }))
 		if group.TryGo(func() error {
 			s.Logger.Debug("a feed has ended", "upstream", node.URL, "error", s.readFeed(ctx, node))
 			return nil
 		}) {
 			startTimes[node] = time.Now()
-		} else if hasFetchedBlock || isHomeDue {
-			s.endOldestFeed(startTimes)
+		} else if hasFetchedBlock || preferred != nil {
+			s.endOldestFeed(startTimes, kept)
 		}
 	}
 	_ = group.Wait()

@@ -218,6 +218,7 @@ func (s *Set) GetClaim(peer wire.Peer) *wire.Heartbeat {
 // RankNodes returns the sources that answer, with the hosts if includesHosts is set. Ready nodes come first, and
 // among them producers, so that gateways that list each other do not rely on each other.
 // The first of equal nodes is the nearest. The others are in random order, so that no fixed pair can censor a gateway.
+// Those at the nearest's site come last, since they fail with it, unless too few are remote to include an honest one.
 func (s *Set) RankNodes(includesHosts bool) []*Node {
 	var groups [4][]*Node
 	for _, index := range rand.Perm(len(s.nodes)) {
@@ -235,12 +236,24 @@ func (s *Set) RankNodes(includesHosts bool) []*Node {
 		groups[rank] = append(groups[rank], node)
 	}
 	for _, group := range groups {
-		if len(group) > 0 {
-			index := slices.Index(group, findNearestNode(group))
-			group[0], group[index] = group[index], group[0]
+		if len(group) == 0 {
+			continue
+		}
+		index := slices.Index(group, findNearestNode(group))
+		group[0], group[index] = group[index], group[0]
+		if remote := listRemoteNodes(group[1:], group[0]); len(remote) > s.Chain.GetLatestEpoch().GetFaultLimit() {
+			copy(group[1:], append(remote, slices.DeleteFunc(slices.Clone(group[1:]), func(node *Node) bool { return slices.Contains(remote, node) })...))
 		}
 	}
 	return slices.Concat(groups[:]...)
+}
+
+// listRemoteNodes returns those of nodes that are clearly farther than home, and so at another site.
+func listRemoteNodes(nodes []*Node, home *Node) []*Node {
+	roundTrip := time.Duration(home.roundTrip.Load())
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *Node) bool {
+		return time.Duration(node.roundTrip.Load()) <= roundTrip+homes.GetTolerance(roundTrip)
+	})
 }
 
 func findNearestNode(nodes []*Node) *Node {
