@@ -120,14 +120,19 @@ func (r *Run) waitForReturn(ctx context.Context, producer wire.Peer) error {
 	})
 }
 
-// computeSteadyQuantileMS returns the median, over the windows after a fault at startTime, of a quantile of the times
-// to a receipt. A window without transfers counts as the timeout.
+// computeSteadyQuantileMS is computeMedianQuantileMS for the windows after the detection of a fault at startTime.
 func (r *Run) computeSteadyQuantileMS(startTime time.Time, quantile float64) float64 {
+	return r.computeMedianQuantileMS(startTime.Add(detectionTime), windowDuration, quantile)
+}
+
+// computeMedianQuantileMS returns the median, over windowCount windows from startTime on, of a quantile of the times
+// to a receipt. A window without transfers counts as the timeout.
+func (r *Run) computeMedianQuantileMS(startTime time.Time, duration time.Duration, quantile float64) float64 {
 	quantiles := slices.Repeat([]time.Duration{r.Load.Timeout}, windowCount)
 	for window := range quantiles {
-		windowStart := startTime.Add(detectionTime + time.Duration(window)*windowDuration)
+		windowStart := startTime.Add(time.Duration(window) * duration)
 		var latencies []time.Duration
-		for _, outcome := range r.listLoadOutcomes(windowStart, windowStart.Add(windowDuration)) {
+		for _, outcome := range r.listLoadOutcomes(windowStart, windowStart.Add(duration)) {
 			latencies = append(latencies, outcome.GetLatency(r.Load.Timeout))
 		}
 		slices.Sort(latencies)
