@@ -123,6 +123,8 @@ type Options struct {
 	Chain *protocol.Chain
 	// Endpoints are API URLs of any role. Phones prefer gateways and batches prefer producers. Hosts give timings, metrics and lists.
 	Endpoints []string
+	// PreferredEndpoints is client.Config.PreferredEndpoints of each phone.
+	PreferredEndpoints []string
 	// History may be nil. The caller closes it.
 	History *history.Writer
 	// PrintProgress receives a line for each preparation step, and one every 5 seconds of the run.

@@ -49,7 +49,8 @@ func (r *runner) openPhoneClient(ctx context.Context) (err error) {
 		return len(r.nodes.listNodes(api.RoleGateway)) > 0 && slices.ContainsFunc(r.nodes.listNodes(api.RoleProducer), isSame)
 	})
 	r.phoneClient, err = client.Open(ctx, client.Config{
-		GenesisHash: r.Chain.ID, Endpoints: urls, Store: &client.MemoryStore{}, HTTPClient: r.httpClient, OnCertificate: r.recorder.recordCertificate,
+		GenesisHash: r.Chain.ID, Endpoints: urls, PreferredEndpoints: r.PreferredEndpoints,
+		Store: &client.MemoryStore{}, HTTPClient: r.httpClient, OnCertificate: r.recorder.recordCertificate,
 	})
 	return err
 }

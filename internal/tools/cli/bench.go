@@ -21,6 +21,7 @@ func newBenchCommand() *cobra.Command {
 	output, network := NewOutput(command), addNetworkFlags(command)
 	options := bench.Options{Load: bench.NewDefaultLoad(), PrintProgress: output.PrintProgress}
 	options.AddFlags(command.Flags())
+	command.Flags().StringSliceVar(&options.PreferredEndpoints, "preferred-endpoints", nil, "the `URLs` among the endpoints that phones ask first while they work")
 	historyPath := command.Flags().String("history", "", "write the client history, for audit, to `file`")
 	samplesPath := command.Flags().String("samples", "", "write the result in the form that 'bench merge' combines to `file`")
 	command.MarkFlagsMutuallyExclusive("trace", "rate")
