@@ -16,6 +16,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 	"github.com/sitarapay/bucketchain/internal/platform/timing"
+	"github.com/sitarapay/bucketchain/internal/tools/addressfile"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -69,7 +70,7 @@ type Payment struct {
 
 type notifier struct {
 	Options
-	addresses    *addressSet
+	addresses    *addressfile.Set
 	webhook      webhook
 	position     *position
 	positionPath string
@@ -83,7 +84,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	n := &notifier{Options: options, addresses: newAddressSet(addressPath), positionPath: filepath.Join(options.StateDirectory, positionFileName)}
+	n := &notifier{Options: options, addresses: &addressfile.Set{Path: addressPath, KeepsRemoved: true}, positionPath: filepath.Join(options.StateDirectory, positionFileName)}
 	if err := durablefile.CreateDirectory(n.StateDirectory, 0o700); err != nil {
 		return err
 	}
@@ -92,7 +93,7 @@ func Run(ctx context.Context, options Options) error {
 		return cmp.Or(err, fmt.Errorf("another notifier uses %s; give each its own --state-dir", n.StateDirectory))
 	}
 	defer lock.Close()
-	if err := n.addresses.reload(); err != nil {
+	if err := n.addresses.Reload(); err != nil {
 		return err
 	}
 	key, err := loadSecret(cmp.Or(n.SecretPath, filepath.Join(n.StateDirectory, SecretFileName)), n.SecretPath == "")
@@ -107,7 +108,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	n.OnStart(n.position.Number, len(n.addresses.addresses))
+	n.OnStart(n.position.Number, n.addresses.Len())
 	onBlock := func(block *client.FinalBlock) error { return n.notifyBlock(ctx, block) }
 	return lightClient.FollowBlocks(ctx, client.FollowOptions{After: n.position.Number, OnBlock: onBlock, OnError: n.OnDelay})
 }
@@ -158,7 +159,7 @@ func (n *notifier) retry(ctx context.Context, attempt func() error) error {
 // notifyBlock advances the position once the receiver has acknowledged each of the block's payments.
 // It reads the addresses after the block is final, so an address that was written before it was handed out is known.
 func (n *notifier) notifyBlock(ctx context.Context, block *client.FinalBlock) error {
-	if err := n.retry(ctx, n.addresses.reload); err != nil {
+	if err := n.retry(ctx, n.addresses.Reload); err != nil {
 		return err
 	}
 	var deliveries errgroup.Group
@@ -166,7 +167,7 @@ func (n *notifier) notifyBlock(ctx context.Context, block *client.FinalBlock) er
 	hasPayment := false
 	for index := range block.Transfers {
 		transfer := &block.Transfers[index]
-		if _, isFollowed := n.addresses.addresses[transfer.Recipient]; isFollowed && block.Results[index] == protocol.ResultExecuted && transfer.Sender.Address() != transfer.Recipient {
+		if n.addresses.Contains(transfer.Recipient) && block.Results[index] == protocol.ResultExecuted && transfer.Sender.Address() != transfer.Recipient {
 			hasPayment = true
 			deliveries.Go(func() error { return n.deliverEvent(ctx, newEvent(block, index)) })
 		}
