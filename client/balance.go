@@ -20,9 +20,16 @@ func addSaturating(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }
 // computeCost returns what an own transfer takes from the balance.
 func (s *Sender) computeCost(transfer *protocol.Transfer) uint64 {
 	if transfer.Recipient == s.address {
-		return transfer.Fee
+		return getSenderFee(transfer)
 	}
-	return transfer.Amount + transfer.Fee
+	return transfer.Amount + getSenderFee(transfer)
+}
+
+func getSenderFee(transfer *protocol.Transfer) uint64 {
+	if transfer.Kind() == protocol.KindSponsored {
+		return 0
+	}
+	return transfer.Fee
 }
 
 // readFunds sets unspentBalance from a new read of the account, through checkers if the producers do not answer.

@@ -59,7 +59,9 @@ func (s *Sender) SendBatch(ctx context.Context, requests []PaymentRequest, onPro
 			break
 		}
 		payment, err := trackers[len(payments)].waitUntilClosed(ctx)
-		if payments = append(payments, payment); err != nil && paymentError == nil {
+		if payments = append(payments, payment); err != nil && paymentError == nil && payment.State == "" {
+			paymentError = fmt.Errorf("for payment %q and the later ones, %w", trackers[len(payments)-1].getKey(), err)
+		} else if err != nil && paymentError == nil {
 			// Wrapping ErrNotExecuted would claim that no transfer of the batch executed.
 			paymentError = fmt.Errorf("payment %q: %s", trackers[len(payments)-1].getKey(), err.Error())
 		}
@@ -122,6 +124,9 @@ func (s *Sender) beginBatch(ctx context.Context, call *signingCall) error {
 	_, unsigned, err := s.findPayments(call.requests)
 	s.mutex.Unlock()
 	if err == nil && len(unsigned) > 0 {
+		if err = s.signing.loadSponsorKey(ctx); err != nil {
+			return err
+		}
 		if err = s.readFunds(ctx); err != nil {
 			return fmt.Errorf("reading the balance: %w", err)
 		}
@@ -158,7 +163,7 @@ func (s *Sender) isBatchFunded(call *signingCall, available uint64) bool {
 		return false
 	}
 	spare := available - call.unsignedCost
-	return spare >= s.client.chain.GetLatestEpoch().MinFee || s.computeReservationFee(call) == 0
+	return spare >= s.getInternalCost() || s.computeReservationFee(call) == 0
 }
 
 // computeReservationFee returns 0 unless the requests of call still need a reservation. The caller holds the mutex.
@@ -170,7 +175,7 @@ func (s *Sender) computeReservationFee(call *signingCall) uint64 {
 	for index := range call.requests {
 		if request := &call.requests[index]; !s.isBound(request) && s.isUnsigned(request) {
 			if unboundCount++; unboundCount == minReservedCount {
-				return s.client.chain.GetLatestEpoch().MinFee
+				return s.getInternalCost()
 			}
 		}
 	}

@@ -130,8 +130,8 @@ func (s *Sender) signBoundPayments() (isNonceClaimed bool) {
 		s.addBoundCall(callsByNonce, call)
 	}
 	fillerLimit, defaultFee := uint64(max(minFillerLimit, len(callsByNonce))), s.computeDefaultFee(0)
-	if spare, _ := s.computeSpareBalance(); s.client.chain.GetLatestEpoch().MinFee > 0 {
-		fillerLimit = min(fillerLimit, spare/s.client.chain.GetLatestEpoch().MinFee)
+	if spare, _ := s.computeSpareBalance(); s.getInternalCost() > 0 {
+		fillerLimit = min(fillerLimit, spare/s.getInternalCost())
 	}
 	for {
 		gapSize, nonce := uint64(0), s.findFreeNonce()

@@ -12,7 +12,7 @@ func (s *Sender) canPipeline() bool { return s.options.IsOnlyDevice && s.isNonce
 // needsConfirmation reports whether a confirmation is worth its fee before request, and leaves the waiting requests their funds.
 func (s *Sender) needsConfirmation(request *PaymentRequest) bool {
 	spare, _ := s.computeSpareBalance()
-	return request.needsHistory() && spare >= s.client.chain.GetLatestEpoch().MinFee && s.busyPaymentCount+len(s.listWaitingReferences()) >= minReservedCount
+	return request.needsHistory() && spare >= s.getInternalCost() && s.busyPaymentCount+len(s.listWaitingReferences()) >= minReservedCount
 }
 
 // signConfirmation signs a transfer to the own account that its random reference makes unique. No payment is open.

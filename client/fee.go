@@ -22,8 +22,24 @@ const (
 	balanceUnavailable
 )
 
-// getLeastBalance returns the balance below which no block takes a transfer for request.
-func (s *Sender) getLeastBalance(request *PaymentRequest) uint64 { return max(s.getFee(request), 1) }
+// getLeastCost returns what request takes from the balance at its least fee.
+func (s *Sender) getLeastCost(request *PaymentRequest) uint64 {
+	if s.isSponsored(request) {
+		return request.Amount
+	}
+	return request.Amount + s.getFee(request)
+}
+
+// getInternalCost returns what a reservation, a confirmation or a gap filler takes from the balance at the least fee.
+func (s *Sender) getInternalCost() uint64 { return s.getLeastCost(&PaymentRequest{}) }
+
+// getLeastBalance returns the balance below which no block takes a transfer for request, or a sponsor would pay for a failure.
+func (s *Sender) getLeastBalance(request *PaymentRequest) uint64 {
+	if s.isSponsored(request) {
+		return request.Amount
+	}
+	return max(s.getFee(request), 1)
+}
 
 // readBalanceIfLow reads the account unless prepareToSign has just done so, or the known balance covers the fee of request.
 func (s *Sender) readBalanceIfLow(ctx context.Context, request *PaymentRequest, prepared preparation) balanceRead {
@@ -59,7 +75,7 @@ func (s *Sender) checkFeeIsFunded(request *PaymentRequest, read balanceRead) err
 	}
 	if balance := s.predictBalance(); balance < leastBalance {
 		return fmt.Errorf("%w: account %s has %d available at block %d, and the amount is %d with a fee of %d",
-			ErrInsufficientFunds, s.address, balance, s.account.Certificate.Header.Number, request.Amount, s.getFee(request))
+			ErrInsufficientFunds, s.address, balance, s.account.Certificate.Header.Number, request.Amount, s.getLeastCost(request)-request.Amount)
 	}
 	return nil
 }
@@ -73,10 +89,10 @@ func (s *Sender) predictBalance() uint64 {
 		}
 	}
 	for ; s.byNonce[nonce] != nil; nonce++ {
-		if transfer := &s.byNonce[nonce].payment.Transfer; transfer.Amount+transfer.Fee <= balance {
+		if transfer := &s.byNonce[nonce].payment.Transfer; transfer.Amount+getSenderFee(transfer) <= balance {
 			balance -= s.computeCost(transfer)
 		} else {
-			balance -= min(balance, transfer.Fee)
+			balance -= min(balance, getSenderFee(transfer))
 		}
 	}
 	return balance
@@ -92,8 +108,8 @@ func (s *Sender) getFeeLimit() uint64 {
 func (s *Sender) computeDefaultFee(extraCount uint64) uint64 {
 	minFee := s.client.chain.GetLatestEpoch().MinFee
 	surcharge := max(min(s.client.endpoints.goingFee.Load(), s.getFeeLimit()), minFee) - minFee
-	if surcharge == 0 {
-		return minFee
+	if surcharge == 0 || s.options.Sponsor != nil {
+		return minFee + surcharge
 	}
 	spare, count := s.computeSpareBalance()
 	return minFee + min(surcharge, (spare-min(spare, extraCount*minFee))/max(count+extraCount, 1))

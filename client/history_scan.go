@@ -188,7 +188,7 @@ func (s *Sender) recordSearchProgress(scan *historyScan) {
 		s.nonces.Search = &searchProgress{scan.position.nonce, scan.endNonce, scan.position.cursor}
 	}
 	if mustWrite {
-		scan.writeTime, s.changes = time.Now(), append(s.changes, change{nonces: s.nonces})
+		scan.writeTime, s.changes = time.Now(), append(s.changes, change{nonces: s.signing.getStorableNonces()})
 		sendSignal(s.commitSignal)
 	}
 }
@@ -202,7 +202,7 @@ func (s *Sender) scanPage(ctx context.Context, endpoint *Endpoint, position *sca
 	next, hasGap := &scanPosition{nonce: position.nonce, cursor: page.NextCursor}, false
 	for _, receipt := range page.Receipts {
 		next.last = receipt
-		if transfer := &receipt.Proof.Transfer; transfer.Sender == s.key.PublicKey() && transfer.Nonce < next.nonce && receipt.Proof.Result != protocol.ResultSkipped {
+		if transfer := &receipt.Proof.Transfer; transfer.Sender == s.publicKey && transfer.Nonce < next.nonce && receipt.Proof.Result != protocol.ResultSkipped {
 			if hasGap = transfer.Nonce != next.nonce-1; hasGap || next.nonce == firstNonce {
 				break
 			}
@@ -266,7 +266,7 @@ func (s *Sender) recordHistory(position *scanPosition, endNonce uint64) error {
 		s.nonces.Recorded, s.nonces.Search = max(s.nonces.Recorded, endNonce), nil
 	}
 	if len(s.changes) > 0 { // the history may be pruned before the next payment would store this progress
-		s.changes[len(s.changes)-1].nonces = s.nonces
+		s.changes[len(s.changes)-1].nonces = s.signing.getStorableNonces()
 	}
 	return nil
 }
@@ -297,15 +297,17 @@ func (s *Sender) closeReplacedPayments(endNonce uint64) {
 		if t.duplicate == nil {
 			t.duplicate, err = s.findExecutedForm(next.IdempotencyKey)
 		}
+		replaced := next
+		replaced.State, replaced.Replacement = StateReplaced, replacement
 		switch {
 		case t.duplicate != nil && haveSameIntent(&t.duplicate.Proof.Transfer, &next.Transfer):
 			next.setReceipt(t.duplicate)
 		case isReserved && !t.isInternal():
 			continue // the other device may be about to pay the order
 		case t.duplicate == nil && err == nil && s.canSignAgain(t, replacement, endNonce):
-			next, t.preparation, t.searchTime = *s.signRequest(&t.request, noExpiryLimit), preparation{}, time.Time{}
+			next, t.preparation, t.searchTime, t.replaced = *s.signRequest(&t.request, noExpiryLimit), preparation{}, time.Time{}, &replaced
 		default:
-			next.State, next.Replacement = StateReplaced, replacement
+			next = replaced
 		}
 		t.setPayment(next)
 	}
@@ -316,5 +318,5 @@ func (s *Sender) closeReplacedPayments(endNonce uint64) {
 func (s *Sender) canSignAgain(t *tracker, replacement *Receipt, endNonce uint64) bool {
 	isRetryable := t.isNonceAssumed || t.request.IdempotencyKey != "" && parseReservation(t.payment.ChainID, &replacement.Proof.Transfer) != nil
 	isProvablyUnpaid := endNonce == s.nonces.Next && (!t.request.needsHistory() || s.advanceRecordedNonce() >= endNonce) && s.checkSameTerms(&t.request) == nil
-	return isRetryable && isProvablyUnpaid && !s.hasHighFee(&t.request) && (s.canPipeline() || len(s.byNonce) == 1)
+	return isRetryable && t.request.prepared == nil && isProvablyUnpaid && !s.hasHighFee(&t.request) && (s.canPipeline() || len(s.byNonce) == 1)
 }

@@ -99,7 +99,7 @@ func getMemoText(transfer *protocol.Transfer) string {
 
 // deriveReference returns the reference of a new transfer for idempotencyKey.
 func (s *Sender) deriveReference(idempotencyKey string) protocol.Reference {
-	return protocol.DeriveReference(s.key.PublicKey(), canonicalizeText(idempotencyKey))
+	return protocol.DeriveReference(s.publicKey, canonicalizeText(idempotencyKey))
 }
 
 // findTracker returns nil if no payment has a form of idempotencyKey. It prefers one that is not dead, and then that of
@@ -125,7 +125,7 @@ func (s *Sender) findTracker(idempotencyKey string) (found *tracker, _ error) {
 
 // findByKeyForm looks for a record of version 1, which costs a read of the store, under no guessed padding.
 func (s *Sender) findByKeyForm(idempotencyKey, form string) (*tracker, error) {
-	reference := protocol.DeriveReference(s.key.PublicKey(), form)
+	reference := protocol.DeriveReference(s.publicKey, form)
 	isPadded := form != strings.TrimFunc(form, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(invisibleCharacters, r) })
 	isGuess := isPadded && form != idempotencyKey && form != normalizeText(idempotencyKey) && !s.journal.hasKeyForm(form)
 	if found, err := s.findByReference(reference); found != nil || err != nil || isGuess {

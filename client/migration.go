@@ -39,7 +39,7 @@ func (s *Sender) loadVersion1Sender() (map[protocol.Reference]*Payment, error) {
 		if closed, err := s.loadVersion1Payment(payment.IdempotencyKey); err != nil {
 			return nil, err
 		} else if closed == nil {
-			open[protocol.DeriveReference(s.key.PublicKey(), payment.IdempotencyKey)] = payment
+			open[protocol.DeriveReference(s.publicKey, payment.IdempotencyKey)] = payment
 		}
 	}
 	return open, s.migrateNonces(record.NextNonce)
@@ -82,7 +82,7 @@ func (s *Sender) loadVersion1Transfers() error {
 	}
 	store, ids := s.client.config.Store, map[protocol.Hash]bool{}
 	addTransfer := func(record *paymentRecord) {
-		if payment, err := decodePayment(record, nil); err == nil && payment.Transfer.Sender == s.key.PublicKey() {
+		if payment, err := decodePayment(record, nil); err == nil && payment.Transfer.Sender == s.publicKey {
 			if key := payment.IdempotencyKey; key != canonicalizeText(key) {
 				s.version1KeyForms = append(s.version1KeyForms, key)
 			}
@@ -161,7 +161,7 @@ func (s *Sender) verifyVersion1Payment(record *paymentRecord) (*Payment, error) 
 		return nil, err
 	}
 	transfer := payment.Transfer
-	if transfer.Sign(payment.ChainID, s.key); transfer != payment.Transfer {
+	if transfer.Sender != s.publicKey || !s.publicKey.Verify(transfer.BuildSenderMessage(payment.ChainID), transfer.Signature) {
 		return nil, errors.New("the signature does not match the transfer and its chain")
 	}
 	chain, err := s.client.LoadChain(payment.ChainID)

@@ -117,8 +117,12 @@ func (s *Sender) readAccountThroughCheckers(ctx context.Context) (*Account, erro
 	probe := protocol.Transfer{Recipient: s.address, Amount: 1, Fee: c.chain.GetLatestEpoch().MinFee, Nonce: math.MaxUint64, Expiry: s.computeExpiry(0)}
 	s.mutex.Unlock()
 	// A host would answer a repeated probe with the state of its first listing.
-	probe.Memo = rand.Text()
-	id := probe.Sign(c.chain.ID, s.key)
+	probe.Sender, probe.Memo = s.publicKey, rand.Text()
+	var err error
+	if probe.Signature, err = requestSignature(ctx, s.signer, c.chain.ID, &probe, false); err != nil {
+		return nil, err
+	}
+	id := probe.ComputeID(c.chain.ID)
 	hosts := c.endpoints.sampleEndpoints(api.RoleChecker)
 	// The deadline of a list is at most this far away.
 	listingTime := (protocol.ListDeadlineOffset+1)*c.chain.GetLatestEpoch().BlockInterval() + c.getListTimeout()

@@ -36,7 +36,9 @@ const (
 )
 
 // IsOpen reports whether the sender still tracks a payment in this state.
-func (s State) IsOpen() bool { return s == StatePending || s == StateListed || s == StateHalted }
+func (s State) IsOpen() bool {
+	return s == StatePending || s == StateListed || s == StateHalted || s == stateUnsigned
+}
 
 // IsDead reports whether the payment's transfer provably moved no money and never can. Another device may have paid the
 // order under the same key, or may still, so pay it again only with PaymentRequest.AllowRetry.
@@ -98,6 +100,8 @@ type PaymentRequest struct {
 	// Deposit makes the transfer the deposit of a new bond, whose owner is the sender. Recipient must then be
 	// protocol.GetTreasuryAddress(), and Amount the epoch's bond_amount.
 	Deposit *protocol.Deposit
+	// prepared is the only transfer that a request of SubmitPayment may send.
+	prepared *protocol.Transfer
 }
 
 // buildTransfer returns the fields of the transfer that the request fixes, with its kind.
@@ -114,7 +118,10 @@ func (r *PaymentRequest) needsHistory() bool { return !r.IsNewKey || r.AllowRetr
 
 // needsTransfer reports whether the request is to be signed, given the payment of its key or nil.
 func (r *PaymentRequest) needsTransfer(found *tracker) bool {
-	return found == nil || r.AllowRetry && found.payment.State.IsDead()
+	if found == nil || !found.payment.State.IsDead() {
+		return found == nil
+	}
+	return r.AllowRetry || r.prepared != nil && r.prepared.ComputeID(found.payment.ChainID) != found.payment.ID
 }
 
 // Payment is a snapshot of one payment. Its pointers are shared and immutable.

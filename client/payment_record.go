@@ -23,7 +23,7 @@ type segment struct {
 func newSegment(changes []change, account *Account) *segment {
 	built := &segment{Account: encodeAccount(account), Payments: map[protocol.Reference]*paymentRecord{}, Certificates: map[uint64][]byte{}}
 	for _, next := range changes {
-		if built.Nonces = next.nonces; next.tracker != nil {
+		if built.Nonces = next.nonces; next.tracker != nil && next.payment.State != stateWithdrawn {
 			built.Payments[next.tracker.reference] = encodePayment(&next.payment, built.Certificates)
 		}
 	}

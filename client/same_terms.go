@@ -13,7 +13,7 @@ var ErrSameTerms = errors.New("a transfer without a reference may have paid the 
 
 // deriveTermsReference returns the reference under which the store keeps an executed transfer that has none.
 func (s *Sender) deriveTermsReference(recipient protocol.Address, amount uint64, memo string) protocol.Reference {
-	return protocol.DeriveReference(s.key.PublicKey(), fmt.Sprintf("%sterms/%s/%d/%s", GapKeyPrefix, recipient.Hex(), amount, normalizeText(memo)))
+	return protocol.DeriveReference(s.publicKey, fmt.Sprintf("%sterms/%s/%d/%s", GapKeyPrefix, recipient.Hex(), amount, normalizeText(memo)))
 }
 
 // checkSameTerms returns ErrSameTerms if the history that was read has such a transfer. The caller holds the mutex.

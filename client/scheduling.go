@@ -35,6 +35,15 @@ type signingCall struct {
 	prepared  preparation
 	started   []*tracker
 	err       error
+	// abortError is set once a transfer that the call needs was withdrawn.
+	abortError error
+}
+
+// abort lets the call start no further request.
+func (c *signingCall) abort(cause error) {
+	if c.abortError = cause; c.isWaiting {
+		c.isWaiting, c.err = false, cause
+	}
 }
 
 func (c *signingCall) getChunk() []PaymentRequest {
@@ -46,7 +55,7 @@ func (c *signingCall) getChunk() []PaymentRequest {
 func (s *Sender) beginCall(call *signingCall, unsigned []*PaymentRequest) {
 	s.calls[call], call.unsignedCount, call.unsignedCost, call.err = struct{}{}, len(unsigned), 0, nil
 	for _, request := range unsigned {
-		call.unsignedCost = addSaturating(call.unsignedCost, request.Amount+s.getFee(request))
+		call.unsignedCost = addSaturating(call.unsignedCost, s.getLeastCost(request))
 	}
 }
 
@@ -139,7 +148,7 @@ func (s *Sender) listWaitingReferences() (references []protocol.Reference) {
 	isListed := map[protocol.Reference]bool{}
 	compareSizes := func(a, b *signingCall) int { return cmp.Compare(len(a.requests), len(b.requests)) }
 	for _, call := range slices.SortedFunc(maps.Keys(s.calls), compareSizes) {
-		if call.err != nil || s.checkUnpaid(call) != nil || call.isBatch && !s.isBatchFunded(call, s.unspentBalance) {
+		if call.err != nil || call.abortError != nil || s.checkUnpaid(call) != nil || call.isBatch && !s.isBatchFunded(call, s.unspentBalance) {
 			continue
 		}
 		for index := range call.requests {

@@ -29,6 +29,9 @@ type SenderOptions struct {
 	IsOnlyDevice bool
 	// MaxFee bounds the going fee that a request without a fee pays under congestion. Default: 10 times min_fee, or 10.
 	MaxFee uint64
+	// Sponsor pays the fee of every transfer but a deposit, also of those that the sender makes by itself.
+	// If it fails, the call returns its error, and the requests that it did not sign leave no trace.
+	Sponsor Sponsor
 	// OnUpdate receives a payment before its transfer is first sent, and after each change of its state, list or
 	// skipped receipt. Its calls are serialized. It must not block or call the sender.
 	OnUpdate func(Payment)
@@ -37,12 +40,13 @@ type SenderOptions struct {
 // Sender pays from one key. It tracks every open payment in the background, also those of an earlier process,
 // until Close. It is safe for concurrent use, and concurrent payments share their writes and requests.
 type Sender struct {
-	client  *Client
-	key     protocol.PrivateKey
-	address protocol.Address
-	options SenderOptions
-	journal *journal
-	resumed []Payment
+	client    *Client
+	signer    Signer
+	publicKey protocol.PublicKey
+	address   protocol.Address
+	options   SenderOptions
+	journal   *journal
+	resumed   []Payment
 	// lifetime ends at Close, at a conflict or at a failed write, with that cause.
 	lifetime context.Context
 	stop     context.CancelCauseFunc
@@ -87,16 +91,24 @@ type Sender struct {
 	idleSignal chan struct{}
 	// changes await the next write, oldest first.
 	changes []change
+	signing signingQueue
 }
 
 // OpenSender waits until no other sender uses key with this store, and resumes the key's open payments.
 func (c *Client) OpenSender(ctx context.Context, key protocol.PrivateKey, options SenderOptions) (*Sender, error) {
+	return c.OpenSenderWithSigner(ctx, NewKeySigner(key), options)
+}
+
+// OpenSenderWithSigner is OpenSender for a key outside the process. It requests one signature at a time, and a second
+// one for each sponsored transfer. If signer fails, so do the calls of all payments that wait for it, and those leave no trace.
+func (c *Client) OpenSenderWithSigner(ctx context.Context, signer Signer, options SenderOptions) (*Sender, error) {
 	s := &Sender{
-		client: c, key: key, address: key.PublicKey().Address(), options: options, nonces: nonceState{IsKnown: options.IsKeyUnused},
+		client: c, signer: signer, publicKey: signer.PublicKey(), address: signer.PublicKey().Address(), options: options, nonces: nonceState{IsKnown: options.IsKeyUnused},
 		preparations: newSharedRequest(), scans: newSharedRequest(), commitSignal: make(chan struct{}, 1), resolveSignal: make(chan struct{}, 1),
 		byReference: map[protocol.Reference]*tracker{}, byNonce: map[uint64]*tracker{},
 		reservationPolls: newSharedRequest(), calls: map[*signingCall]struct{}{}, idleSignal: make(chan struct{}),
 	}
+	s.signing = signingQueue{sender: s, signal: make(chan struct{}, 1)}
 	unlock, err := c.config.Store.Lock(ctx, formatSenderKey(s.address))
 	if err != nil {
 		return nil, err
@@ -115,9 +127,13 @@ func (c *Client) OpenSender(ctx context.Context, key protocol.PrivateKey, option
 	for _, reference := range slices.SortedFunc(maps.Keys(open), compareNonces) {
 		last, s.resumed = s.trackPayment(reference, open[reference]), append(s.resumed, *open[reference])
 	}
+	if last != nil {
+		_ = s.signing.loadSponsorKey(ctx) // without it, a gap filler pays its own fee
+	}
 	s.fillNonceGaps() // the earlier process may have stopped between an expiry and its filler
 	s.tasks.Go(s.commitChanges)
 	s.tasks.Go(s.resolvePayments)
+	s.tasks.Go(s.signing.run)
 	if last != nil {
 		if _, err := last.waitUntilStored(); err != nil {
 			s.Close()
@@ -188,6 +204,7 @@ func (s *Sender) Start(ctx context.Context, request PaymentRequest) (Payment, er
 	if err != nil {
 		return Payment{}, err
 	}
+	s.signing.waitForSignatures(ctx, started)
 	return started.waitUntilStored()
 }
 
@@ -198,7 +215,7 @@ func (s *Sender) getTracker(idempotencyKey string) (*tracker, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	found, err := s.findTracker(idempotencyKey)
-	if found == nil && err == nil {
+	if err == nil && (found == nil || found.stored.State == "" && (found.payment.State == stateUnsigned || found.payment.State == stateWithdrawn)) {
 		err = fmt.Errorf("%w %q", ErrUnknownPayment, idempotencyKey)
 	}
 	return found, err

@@ -64,6 +64,9 @@ func (s *Sender) startPayments(ctx context.Context, call *signingCall) ([]*track
 			return nil, fmt.Errorf("nothing was signed: %w, and no verified balance covers it: %w", ErrHighFee, err)
 		}
 	}
+	if err := s.signing.loadSponsorKey(ctx); err != nil {
+		return nil, fmt.Errorf("nothing was signed: %w", err)
+	}
 	prepared, err := s.prepareToSign(ctx, slices.ContainsFunc(unsigned, func(request *PaymentRequest) bool { return request.AllowRetry }))
 	if err == nil && !call.isBatch {
 		call.balanceRead = s.readBalanceIfLow(ctx, unsigned[0], prepared)
@@ -194,6 +197,9 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 		return err
 	}
 	for _, request := range requests {
+		if err := checkPreparedTransfer(request.prepared, s.findFreeNonce(), s.client.getLatestNumber()); err != nil {
+			return err
+		}
 		if s.computeLastNumber(request.Deadline) <= s.estimateLatestNumber() {
 			return fmt.Errorf("%w at %s", ErrTooLate, request.Deadline.UTC().Format(time.RFC3339))
 		}
@@ -202,7 +208,7 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 				return err
 			}
 		}
-		if s.hasHighFee(request) && s.unspentBalance < request.Amount+request.Fee {
+		if s.hasHighFee(request) && s.unspentBalance < s.getLeastCost(request) {
 			return fmt.Errorf("%w: %d would be burned for nothing, since the available balance %d does not cover it and the amount %d", ErrHighFee, request.Fee, s.unspentBalance, request.Amount)
 		}
 	}
@@ -211,6 +217,9 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 
 // signPayments is one attempt of waitUntilSigned. The caller holds the mutex.
 func (s *Sender) signPayments(call *signingCall) error {
+	if call.abortError != nil {
+		return call.abortError
+	}
 	s.sortBoundRequests(call)
 	// A concurrent request or a scan may have added a payment meanwhile.
 	trackers, unsigned, err := s.findPayments(call.getChunk())
@@ -238,25 +247,32 @@ func (s *Sender) signChunk(call *signingCall, trackers []*tracker, count int, de
 			break
 		}
 		call.unsignedCount--
-		call.unsignedCost -= min(call.unsignedCost, request.Amount+s.getFee(&request))
+		call.unsignedCost -= min(call.unsignedCost, s.getLeastCost(&request))
 		if request.Fee == 0 && !request.IsFeeExact {
 			request.Fee, request.AllowHighFee = defaultFee, true
 		}
 		payment := s.signRequest(&request, maxExpiry)
 		trackers[index] = s.trackPayment(s.deriveReference(request.IdempotencyKey), payment)
 		trackers[index].request, trackers[index].preparation, trackers[index].isUnique = request, call.prepared, !request.needsHistory()
-		s.busyPaymentCount++
+		if s.busyPaymentCount++; payment.State == stateUnsigned {
+			trackers[index].call = call
+		}
 	}
 	if len(trackers) > 0 {
 		call.isWaiting, call.started, call.requests = false, trackers, call.requests[len(trackers):]
 	}
 }
 
-// signRequest takes the lowest free nonce. The caller holds the mutex, and tracks the payment before releasing it.
+// signRequest takes the lowest free nonce. It leaves a Signer or Sponsor, which may be slow, to the signingQueue.
+// The caller holds the mutex, and tracks the payment before releasing it.
 func (s *Sender) signRequest(request *PaymentRequest, maxExpiry uint64) *Payment {
-	transfer := request.buildTransfer()
-	transfer.Fee, transfer.Nonce, transfer.Expiry = s.getFee(request), s.findFreeNonce(), min(s.computeExpiry(request.ExpiryBlocks), s.computeLastNumber(request.Deadline), maxExpiry)
+	transfer := s.buildTransfer(request)
+	transfer.Nonce, transfer.Expiry = s.findFreeNonce(), min(s.computeExpiry(request.ExpiryBlocks), s.computeLastNumber(request.Deadline), maxExpiry)
 	transfer.Memo = protocol.JoinMemo(request.Memo, s.deriveReference(request.IdempotencyKey))
+	if request.prepared != nil {
+		transfer = *request.prepared
+		transfer.RemoveSignatures()
+	}
 	if s.nonces.Passed == transfer.Nonce && s.nonces.Passed > s.nonces.Recorded {
 		s.nonces.Passed++
 	}
@@ -264,8 +280,13 @@ func (s *Sender) signRequest(request *PaymentRequest, maxExpiry uint64) *Payment
 		s.nonces.Recorded++
 	}
 	s.unspentBalance -= min(s.unspentBalance, s.computeCost(&transfer))
-	id := transfer.Sign(s.client.chain.ID, s.key)
-	return &Payment{IdempotencyKey: request.IdempotencyKey, ChainID: s.client.chain.ID, ID: id, Transfer: transfer, State: StatePending, hasConfirmedNonce: s.canPipeline()}
+	payment := &Payment{IdempotencyKey: request.IdempotencyKey, ChainID: s.client.chain.ID, Transfer: transfer, hasConfirmedNonce: s.canPipeline()}
+	if inMemory, isInMemory := s.signer.(keySigner); isInMemory && transfer.Kind() != protocol.KindSponsored {
+		payment.ID, payment.State = payment.Transfer.Sign(payment.ChainID, inMemory.key), StatePending
+	} else {
+		payment.ID, payment.State = transfer.ComputeID(payment.ChainID), stateUnsigned
+	}
+	return payment
 }
 
 // isOwnOpenNonce reports whether an open payment has nonce, and no other device is known or able to have used it.

@@ -13,11 +13,24 @@ func haveSameIntent(a, b *protocol.Transfer) bool {
 	return a.Recipient == b.Recipient && a.Amount == b.Amount && getMemoText(a) == getMemoText(b) && depositA == depositB
 }
 
+// isSponsored reports whether the sender's balance need not cover the fee of request.
+func (s *Sender) isSponsored(request *PaymentRequest) bool {
+	return s.options.Sponsor != nil && request.Deposit == nil
+}
+
+// buildTransfer lacks the nonce, the expiry and the reference. The caller holds the mutex.
+func (s *Sender) buildTransfer(request *PaymentRequest) protocol.Transfer {
+	transfer := request.buildTransfer()
+	if transfer.Sender, transfer.Fee = s.publicKey, s.getFee(request); s.isSponsored(request) && s.signing.sponsorKey != nil {
+		transfer.SetSponsor(*s.signing.sponsorKey)
+	}
+	return transfer
+}
+
 // checkKinds follows a read of the chain, because a new client knows only the genesis epoch.
 func (s *Sender) checkKinds(requests []*PaymentRequest) error {
 	for _, request := range requests {
-		transfer := request.buildTransfer()
-		transfer.Sender, transfer.Fee = s.key.PublicKey(), s.getFee(request)
+		transfer := s.buildTransfer(request)
 		if err := checkExecutable(s.client.chain.GetLatestEpoch(), &transfer); err != nil {
 			return fmt.Errorf("payment %q: %w", request.IdempotencyKey, err)
 		}

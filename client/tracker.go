@@ -32,6 +32,10 @@ type tracker struct {
 	searchTime time.Time
 	// replacement is another final transfer with the nonce, as the running scan found it, and duplicate is one with the reference.
 	replacement, duplicate *Receipt
+	// call requested the payment, if that is unsigned and not internal.
+	call *signingCall
+	// replaced is the state that a withdrawal stores, if the unsigned transfer follows one that lost its nonce.
+	replaced *Payment
 }
 
 // trackPayment queues a payment for the journal, and an open one for delivery. The caller holds the mutex.
@@ -63,18 +67,23 @@ func (s *Sender) wrapClosedPayment(reference protocol.Reference, payment *Paymen
 // The caller holds the mutex.
 func (t *tracker) setPayment(next Payment) {
 	s, hasNewTransfer := t.sender, next.State.IsOpen() && next.ID != t.payment.ID
+	wasUnsigned, isNonceFreed := t.payment.State == stateUnsigned, next.State == StateExpired || next.State == stateWithdrawn
+	if wasUnsigned {
+		s.signing.removeTracker(t)
+		t.call = nil
+	}
 	if nonce := t.payment.Transfer.Nonce; t.payment.State.IsOpen() && (hasNewTransfer || !next.State.IsOpen()) {
 		t.cancel()
 		delete(s.byNonce, nonce)
 		s.wakeCalls()
 		s.updateConfirmation(t, &next)
 		// Another device may use this nonce, or may have used it.
-		if next.State == StateExpired || next.State == StateUnresolved && !next.hasConfirmedNonce {
+		if isNonceFreed || next.State == StateUnresolved && !next.hasConfirmedNonce {
 			s.nonces.Recorded, s.nonces.Passed = min(s.nonces.Recorded, nonce), min(s.nonces.Passed, nonce)
 		} else if next.State == StateUnresolved && nonce < s.nonces.Recorded {
 			s.nonces.Recorded, s.nonces.Passed = nonce, max(s.nonces.Passed, s.nonces.Recorded)
 		}
-		if next.State == StateExpired {
+		if isNonceFreed {
 			s.freeNonce = min(s.freeNonce, nonce)
 		} else {
 			s.nonces.Next = max(s.nonces.Next, nonce+1)
@@ -88,13 +97,19 @@ func (t *tracker) setPayment(next Payment) {
 		t.scope, t.cancel = context.WithCancel(s.lifetime)
 		t.isLate, s.byNonce[next.Transfer.Nonce] = next.ChainID != s.client.chain.ID, t
 	}
-	t.payment = next
-	queued := change{tracker: t, payment: next, nonces: s.nonces}
-	if hasNewTransfer && next.ChainID == s.client.chain.ID {
+	if next.State == stateWithdrawn && t.replaced != nil {
+		next = *t.replaced
+	}
+	if t.payment = next; next.State == stateUnsigned {
+		s.signing.addTracker(t)
+		return
+	}
+	queued := change{tracker: t, payment: next, nonces: s.signing.getStorableNonces()}
+	if (hasNewTransfer || wasUnsigned && next.State.IsOpen()) && next.ChainID == s.client.chain.ID {
 		queued.outgoing = t.newOutgoingTransfer()
 	}
 	s.changes = append(s.changes, queued)
-	if next.State.IsDead() && t.duplicate != nil { // the key is paid, and a retry must find that
+	if (next.State.IsDead() || next.State == stateWithdrawn) && t.duplicate != nil { // the key is paid, and a retry must find that
 		s.trackReceipt(t.reference, t.duplicate)
 	}
 	sendSignal(s.commitSignal)
@@ -192,12 +207,16 @@ func (t *tracker) waitUntilStored() (Payment, error) {
 	if t.stored.State == "" {
 		return Payment{}, context.Cause(s.lifetime)
 	}
+	if t.stored.State == stateWithdrawn {
+		return Payment{}, fmt.Errorf("nothing was signed: %w", t.stored.LastError)
+	}
 	return t.stored, context.Cause(s.client.alarm)
 }
 
 // waitUntilClosed implements Sender.Wait.
 func (t *tracker) waitUntilClosed(ctx context.Context) (Payment, error) {
 	lifetime := t.sender.lifetime
+	t.sender.signing.waitForSignatures(ctx, t)
 	select {
 	case <-t.lastWrite:
 	case <-lifetime.Done():

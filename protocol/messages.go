@@ -31,6 +31,12 @@ func buildTransferMessage(chainID, transferID Hash) []byte {
 // purpose lets the senders' batch verifier check sponsors too.
 func hashSponsorship(transferID Hash) Hash { return hashTagged(tagSponsorship, transferID[:]) }
 
+// BuildSponsorshipRequestMessage returns what a sender signs to request the fee from a sponsor. No node verifies it.
+func (t *Transfer) BuildSponsorshipRequestMessage(chainID Hash) []byte {
+	id := t.ComputeID(chainID)
+	return BuildMessage("sponsorship request", chainID, id[:])
+}
+
 func buildDepositMessage(chainID Hash, owner PublicKey, deposit *Deposit) []byte {
 	return BuildMessage("deposit", chainID, owner[:], deposit.NodeKey[:], deposit.CheckerKey[:])
 }

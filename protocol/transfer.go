@@ -81,6 +81,11 @@ func (t *Transfer) Sign(chainID Hash, key PrivateKey) Hash {
 	return id
 }
 
+// BuildSenderMessage returns what Signature signs.
+func (t *Transfer) BuildSenderMessage(chainID Hash) []byte {
+	return buildTransferMessage(chainID, t.ComputeID(chainID))
+}
+
 // ComputeTransferIDs returns the ID of each transfer.
 func ComputeTransferIDs(chainID Hash, transfers []Transfer) []Hash {
 	return computeIDs(chainID, len(transfers), func(index int) *Transfer { return &transfers[index] })

@@ -129,9 +129,18 @@ func (t *Transfer) SignAsSponsor(chainID Hash, key PrivateKey) error {
 	if sponsor, isSponsored := t.GetSponsor(); !isSponsored || sponsor != key.PublicKey() {
 		return newInvalidError("the transfer does not name key %x as its sponsor", key.PublicKey())
 	}
-	signature := key.Sign(buildTransferMessage(chainID, hashSponsorship(t.ComputeID(chainID))))
-	t.extension = t.extension[:t.getSignatureOffset()] + string(signature[:])
+	t.SetSponsorSignature(key.Sign(t.BuildSponsorMessage(chainID)))
 	return nil
+}
+
+// SetSponsorSignature requires a sponsored transfer.
+func (t *Transfer) SetSponsorSignature(signature Ed25519Signature) {
+	t.extension = t.extension[:t.getSignatureOffset()] + string(signature[:])
+}
+
+// BuildSponsorMessage returns what the sponsor signs.
+func (t *Transfer) BuildSponsorMessage(chainID Hash) []byte {
+	return buildTransferMessage(chainID, hashSponsorship(t.ComputeID(chainID)))
 }
 
 // verifySponsors sets the error of each transfer that has none yet and whose sponsor's signature is invalid.

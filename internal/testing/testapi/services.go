@@ -28,7 +28,7 @@ func (s producerService) GetGoingFee() uint64 { return s.network.GoingFee.Load()
 
 func (s producerService) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
 	n := s.network
-	ids, errs := n.Chain.GetGenesisEpoch().VerifyTransfers(transfers)
+	ids, errs := n.Chain.GetLatestEpoch().VerifyTransfers(transfers)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	latest := n.node.GetLatestBlock()
