@@ -36,6 +36,7 @@ func NewRootCommand() *cobra.Command {
 		newProducerCommand(),
 		newWalletCommand(),
 		newNotifyCommand(),
+		newSponsorCommand(),
 		newStakeCommand(),
 		newFraudCommand(),
 		newBenchCommand(),

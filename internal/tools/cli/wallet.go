@@ -21,6 +21,7 @@ func newWalletCommand() *cobra.Command {
 	group := newGroupCommand("wallet", "Pay, and verify balances and receipts, with the light client",
 		newWalletNewCommand(), newWalletRestoreCommand(), newWalletPhraseCommand(), newWalletAddressCommand(), newWalletBalanceCommand(),
 		newWalletSendCommand(), newWalletSendBatchCommand(), newWalletVerifyCommand(), newWalletHistoryCommand(),
+		newWalletPublicKeyCommand(), newWalletBuildCommand(), newWalletSignCommand(), newWalletSubmitCommand(),
 		newWalletRequestCommand(), newWalletRequestStatusCommand(), newWalletRefundCommand(), newWalletStatementCommand(), newWalletWatchCommand())
 	group.PersistentPreRunE = rejectEmptyFlags
 	return group
@@ -134,13 +135,17 @@ func (f *walletNetworkFlags) openStore(ctx context.Context, config client.Config
 // addFlagHint names the way out of a refusal by the client, and returns any other error, or nil, unchanged.
 func addFlagHint(err error) error {
 	for refusal, hint := range map[error]string{
-		protocol.ErrNoChecksum:       "ask the recipient for its bkt1 address, or convert a verified one with 'bucketchain wallet address HEX'",
-		client.ErrHighFee:            "pass --allow-high-fee to pay it",
-		client.ErrIncompleteHistory:  "add an archive to --endpoints, or pass --new-id, without --allow-retry, if no other wallet has been given the ID",
-		client.ErrSameTerms:          "if that transfer paid another order, pass --allow-same-terms",
-		client.ErrNoncesReserved:     "repeat the command when that batch has finished, or after that block",
-		client.ErrUnexplainedBalance: "add an archive to --endpoints; if no producer has its accounts_file, a statement of an account that the genesis funded needs accounts.bin beside --genesis",
-		client.ErrMissingPredecessor: "pass its genesis file as --predecessor-genesis, or another --state-dir for an unrelated network",
+		protocol.ErrNoChecksum:          "ask the recipient for its bkt1 address, or convert a verified one with 'bucketchain wallet address HEX'",
+		client.ErrSponsorRefused:        "without the --sponsor flag, the account pays its own fee",
+		client.ErrMissingSponsor:        "pass the --sponsor flag that 'wallet build' had",
+		client.ErrOutdatedPayment:       "build and sign the order again; to prepare several payments together, pass --after to 'wallet build'",
+		client.ErrEarlierPaymentMissing: "submit that one first, or build this order again without --after",
+		client.ErrHighFee:               "pass --allow-high-fee to pay it",
+		client.ErrIncompleteHistory:     "add an archive to --endpoints, or pass --new-id, without --allow-retry, if no other wallet has been given the ID",
+		client.ErrSameTerms:             "if that transfer paid another order, pass --allow-same-terms",
+		client.ErrNoncesReserved:        "repeat the command when that batch has finished, or after that block",
+		client.ErrUnexplainedBalance:    "add an archive to --endpoints; if no producer has its accounts_file, a statement of an account that the genesis funded needs accounts.bin beside --genesis",
+		client.ErrMissingPredecessor:    "pass its genesis file as --predecessor-genesis, or another --state-dir for an unrelated network",
 	} {
 		if errors.Is(err, refusal) {
 			return fmt.Errorf("%w; %s", err, hint)

@@ -25,6 +25,7 @@ func newWalletSendBatchCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	output, flags := NewOutput(command), addPayerFlags(command)
+	flags.sponsor.addFlags(command)
 	timeout := command.Flags().Duration("timeout", defaultSendTimeout, "longest wait for the next receipt")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		requests, err := wallet.ReadBatchFile(arguments[0], flags.buildRequest())
@@ -39,7 +40,7 @@ func newWalletSendBatchCommand() *cobra.Command {
 		defer cancel()
 		timer, progress := time.AfterFunc(*timeout, cancel), rate.Sometimes{Interval: time.Second}
 		defer timer.Stop()
-		sender, err := payer.client.OpenSender(ctx, payer.key, client.SenderOptions{IsKeyUnused: payer.isKeyUnused})
+		sender, err := payer.client.OpenSender(ctx, payer.key, client.SenderOptions{IsKeyUnused: payer.isKeyUnused, Sponsor: payer.sponsor})
 		if err != nil {
 			return err
 		}

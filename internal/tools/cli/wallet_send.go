@@ -45,6 +45,7 @@ func (f *transferFlags) getRecipient(parse func(string) (protocol.Address, error
 type payerFlags struct {
 	network *walletNetworkFlags
 	key     *keyFlags
+	sponsor sponsorFlags
 	fee     decimalFlag
 	// request holds the options that apply to each payment.
 	request client.PaymentRequest
@@ -55,11 +56,15 @@ func addPayerFlags(command *cobra.Command) *payerFlags {
 	f.key.addPassphraseFlag(command)
 	command.Flags().Var(&f.fee, "fee", "the fee to burn (default: the going fee, which is min_fee, or under congestion up to 10 times that, or 10 if that is 0)")
 	command.Flags().BoolVar(&f.request.AllowHighFee, "allow-high-fee", false, "pay a fee above 10 times min_fee, and above 10, even if it reaches the amount or overdraws the account")
-	command.Flags().BoolVar(&f.request.IsNewKey, "new-id", false, "state that no other wallet with this key has been given the ID, so that the history is not searched for it")
+	f.addHistoryFlags(command)
 	command.Flags().BoolVar(&f.request.AllowRetry, "allow-retry", false, "sign a new transfer for an ID whose transfer is failed, expired or replaced, unless another wallet has paid the ID; overrides --new-id")
-	command.Flags().BoolVar(&f.request.AllowSameTerms, "allow-same-terms", false, "pay although a transfer without a reference, as from version 0.1, has the same recipient, amount and memo")
 	command.Flags().Uint64Var(&f.request.ExpiryBlocks, "expiry-blocks", 0, "blocks after the latest that may execute the transfer (default: those of 2 minutes)")
 	return f
+}
+
+func (f *payerFlags) addHistoryFlags(command *cobra.Command) {
+	command.Flags().BoolVar(&f.request.IsNewKey, "new-id", false, "state that no other wallet with this key has been given the ID, so that the history is not searched for it")
+	command.Flags().BoolVar(&f.request.AllowSameTerms, "allow-same-terms", false, "pay although a transfer without a reference, as from version 0.1, has the same recipient, amount and memo")
 }
 
 func (f *payerFlags) buildRequest() client.PaymentRequest {
@@ -73,29 +78,46 @@ type payer struct {
 	client      *client.Client
 	key         protocol.PrivateKey
 	isKeyUnused bool
+	// sponsor is nil if the key's account pays the fees.
+	sponsor client.Sponsor
 }
 
-// openPayer repeats a download of the genesis that a busy endpoint refuses, for up to timeout.
 func (f *payerFlags) openPayer(command *cobra.Command, timeout time.Duration, hasTestRecipient bool, requests ...client.PaymentRequest) (p payer, err error) {
 	if p.key, err = f.key.unlockKey(command); err != nil {
 		return p, err
 	}
+	if err := f.connectPayer(command, &p, timeout, hasTestRecipient, requests...); err != nil {
+		return p, err
+	}
+	p.isKeyUnused = f.key.claimUnusedKey(p.key)
+	return p, nil
+}
+
+// connectPayer sets the client and the sponsor of p. It repeats a download of the genesis that a busy endpoint refuses, for up to timeout.
+func (f *payerFlags) connectPayer(command *cobra.Command, p *payer, timeout time.Duration, hasTestRecipient bool, requests ...client.PaymentRequest) (err error) {
 	retryContext, cancel := context.WithTimeout(command.Context(), timeout)
 	defer cancel()
 	if err := client.RetryWhileBusy(retryContext, func() (err error) {
 		p.client, err = f.network.openClient(command.Context(), false)
 		return err
 	}); err != nil {
-		return p, err
+		return err
 	}
-	if chain := p.client.Chain(); (f.key.testAccount.isSet || hasTestRecipient) && !chain.IsTestNetwork {
-		return p, fmt.Errorf("chain %q is not a test network, and anyone can spend from a test account", chain.Name)
+	if err := checkTestAccountUse(p.client.Chain(), f.key.testAccount.isSet || hasTestRecipient); err != nil {
+		return err
 	}
 	if err := wallet.CheckNoTestRecipient(p.client.Chain(), requests...); err != nil {
-		return p, err
+		return err
 	}
-	p.isKeyUnused = f.key.claimUnusedKey(p.key)
-	return p, nil
+	p.sponsor, err = f.sponsor.openSponsor(command, p.client, f.key.passphrasePath)
+	return err
+}
+
+func checkTestAccountUse(chain *protocol.Chain, isUsed bool) error {
+	if isUsed && !chain.IsTestNetwork {
+		return fmt.Errorf("chain %q is not a test network, and anyone can spend from a test account", chain.Name)
+	}
+	return nil
 }
 
 // sendJob is one payment from the command line.
@@ -117,45 +139,73 @@ func newWalletSendCommand() *cobra.Command {
 		Example: "  bucketchain wallet send --dir devnet --test-account 0 --to-test-account 1 --amount 250 --receipt receipt.bin",
 		Args:    cobra.NoArgs,
 	}
-	output, flags, transfer := NewOutput(command), addPayerFlags(command), addTransferFlags(command)
+	output, flags := NewOutput(command), addPayerFlags(command)
+	terms := addTermsFlags(command, flags)
+	flags.sponsor.addFlags(command)
 	var job sendJob
-	command.Flags().StringVar(&flags.request.IdempotencyKey, "id", "", "idempotency `key`, such as an order number: the same key never pays twice, unless --new-id is passed for one that another wallet has used (default: a fresh one)")
-	command.Flags().DurationVar(&job.timeout, "timeout", defaultSendTimeout, "longest wait for the receipt")
-	command.Flags().StringVar(&job.receiptPath, "receipt", "", "save the receipt, for 'wallet verify', to `file`")
-	uri := addInvoiceFlag(command, "pay this payment request, once; with --amount, only if that is its amount")
-	command.MarkFlagsMutuallyExclusive("request", "new-id")
-	command.MarkFlagsOneRequired("to", "to-test-account", "request")
-	command.MarkFlagsOneRequired("amount", "request")
+	job.addFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		job.request = flags.buildRequest()
-		job.request.Amount, job.request.Memo = transfer.amount.value, transfer.memo
-		if wallet.HasControlCharacter(job.request.IdempotencyKey) {
-			return fmt.Errorf("--id %q has a control character; remove it", job.request.IdempotencyKey)
-		}
-		if uri.invoice != nil {
-			job.request.Recipient, err = uri.invoice.Recipient, uri.checkAmount(transfer.amount)
-		} else {
-			job.request.Recipient, err = transfer.getRecipient(protocol.ParseChecksummedAddress)
-		}
-		if err != nil {
+		if job.request, err = terms.buildRequest(); err != nil {
 			return err
 		}
 		if err := wallet.CheckReceiptPath(job.receiptPath); err != nil {
 			return err
 		}
-		if job.payer, err = flags.openPayer(command, job.timeout, transfer.testRecipient.isSet, job.request); err != nil {
+		if job.payer, err = flags.openPayer(command, job.timeout, terms.transfer.testRecipient.isSet, job.request); err != nil {
 			return err
 		}
-		if uri.invoice != nil {
-			terms, err := job.client.BuildInvoiceRequest(uri.invoice)
-			if err != nil {
-				return err
-			}
-			job.request, job.isInvoice = replaceTerms(job.request, terms), true
+		if job.request, err = terms.applyInvoice(job.client, job.request); err != nil {
+			return err
 		}
+		job.isInvoice = terms.uri.invoice != nil
 		return job.sendPayment(command.Context(), output)
 	}
 	return command
+}
+
+func (j *sendJob) addFlags(command *cobra.Command) {
+	command.Flags().DurationVar(&j.timeout, "timeout", defaultSendTimeout, "longest wait for the receipt")
+	command.Flags().StringVar(&j.receiptPath, "receipt", "", "save the receipt, for 'wallet verify', to `file`")
+}
+
+// termsFlags describe one payment, by its fields or by a payment request.
+type termsFlags struct {
+	payer    *payerFlags
+	transfer *transferFlags
+	uri      *invoiceFlag
+}
+
+func addTermsFlags(command *cobra.Command, flags *payerFlags) *termsFlags {
+	f := &termsFlags{payer: flags, transfer: addTransferFlags(command)}
+	command.Flags().StringVar(&flags.request.IdempotencyKey, "id", "", "idempotency `key`, such as an order number: the same key never pays twice, unless --new-id is passed for one that another wallet has used (default: a fresh one)")
+	f.uri = addInvoiceFlag(command, "pay this payment request, once; with --amount, only if that is its amount")
+	command.MarkFlagsMutuallyExclusive("request", "new-id")
+	command.MarkFlagsOneRequired("to", "to-test-account", "request")
+	command.MarkFlagsOneRequired("amount", "request")
+	return f
+}
+
+// buildRequest takes only the recipient from a payment request, since applyInvoice needs the chain.
+func (f *termsFlags) buildRequest() (request client.PaymentRequest, err error) {
+	request = f.payer.buildRequest()
+	request.Amount, request.Memo = f.transfer.amount.value, f.transfer.memo
+	if wallet.HasControlCharacter(request.IdempotencyKey) {
+		return request, fmt.Errorf("--id %q has a control character; remove it", request.IdempotencyKey)
+	}
+	if f.uri.invoice != nil {
+		request.Recipient, err = f.uri.invoice.Recipient, f.uri.checkAmount(f.transfer.amount)
+	} else {
+		request.Recipient, err = f.transfer.getRecipient(protocol.ParseChecksummedAddress)
+	}
+	return request, err
+}
+
+func (f *termsFlags) applyInvoice(lightClient *client.Client, request client.PaymentRequest) (client.PaymentRequest, error) {
+	if f.uri.invoice == nil {
+		return request, nil
+	}
+	terms, err := lightClient.BuildInvoiceRequest(f.uri.invoice)
+	return replaceTerms(request, terms), err
 }
 
 // sendDemoTransfer pays from test account 0 to test account 1 on the devnet in directory, and prints the receipt.
@@ -177,7 +227,7 @@ func sendDemoTransfer(ctx context.Context, output *Output, manifest *devnet.Mani
 func (j *sendJob) sendPayment(ctx context.Context, output *Output) error {
 	ctx, cancel := context.WithTimeout(ctx, j.timeout)
 	defer cancel()
-	sender, err := j.client.OpenSender(ctx, j.key, client.SenderOptions{IsKeyUnused: j.isKeyUnused, OnUpdate: func(payment client.Payment) { reportUpdate(output, &payment) }})
+	sender, err := j.client.OpenSender(ctx, j.key, client.SenderOptions{IsKeyUnused: j.isKeyUnused, Sponsor: j.sponsor, OnUpdate: func(payment client.Payment) { reportUpdate(output, &payment) }})
 	if err != nil {
 		return err
 	}
@@ -188,23 +238,28 @@ func (j *sendJob) sendPayment(ctx context.Context, output *Output) error {
 		return err
 	})
 	sender.Close()
+	repetition := fmt.Sprintf("repeat the command with --id %q", payment.IdempotencyKey)
+	if j.isInvoice {
+		repetition = "repeat the command with the same --request"
+	}
+	return j.reportPayment(output, &payment, sendError, repetition, repetition+" --allow-retry")
+}
+
+// reportPayment prints payment and saves its receipt. repetition and retry tell the user how to continue an open and a dead payment.
+func (j *sendJob) reportPayment(output *Output, payment *client.Payment, sendError error, repetition, retry string) error {
 	if payment.State == "" {
 		return addFlagHint(sendError)
 	}
-	keyFlag := fmt.Sprintf("--id %q", payment.IdempotencyKey)
-	if j.isInvoice {
-		keyFlag = "the same --request"
-	}
 	if errors.Is(sendError, client.ErrNotExecuted) {
-		sendError = errors.Join(sendError, fmt.Errorf("to retry without paying twice, repeat the command with %s --allow-retry", keyFlag))
+		sendError = errors.Join(sendError, fmt.Errorf("to retry without paying twice, %s", retry))
 	} else if sendError != nil {
-		sendError = errors.Join(sendError, payment.LastError, fmt.Errorf("to continue without paying twice, repeat the command with %s", keyFlag))
+		sendError = errors.Join(sendError, payment.LastError, fmt.Errorf("to continue without paying twice, %s", repetition))
 	}
-	view, err := wallet.NewPaymentView(j.client, &payment)
+	view, err := wallet.NewPaymentView(j.client, payment)
 	err = errors.Join(sendError, err, output.PrintResult(view, view.WriteText))
 	if payment.Receipt != nil && j.receiptPath != "" {
 		if saveError := wallet.SaveReceipt(j.receiptPath, payment.Receipt.Encode()); saveError != nil {
-			return errors.Join(err, fmt.Errorf("the payment is %s but its receipt is not saved; repeat the command with %s: %w", payment.State, keyFlag, saveError))
+			return errors.Join(err, fmt.Errorf("the payment is %s but its receipt is not saved; %s: %w", payment.State, repetition, saveError))
 		}
 	}
 	return err

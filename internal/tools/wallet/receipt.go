@@ -17,7 +17,9 @@ type TransactionView struct {
 	Recipient string        `json:"recipient"`
 	Amount    uint64        `json:"amount,string"`
 	Fee       uint64        `json:"fee,string"`
-	Nonce     uint64        `json:"nonce,string"`
+	// Sponsor is set if another account paid Fee.
+	Sponsor string `json:"sponsor,omitempty"`
+	Nonce   uint64 `json:"nonce,string"`
 	// Memo has U+FFFD for bytes that are not UTF-8. Receipt holds the exact bytes.
 	Memo      string              `json:"memo"`
 	Reference *protocol.Reference `json:"reference,omitempty"`
@@ -35,9 +37,16 @@ func NewTransactionView(receipt *client.Receipt) TransactionView {
 	memo, reference := protocol.SplitMemo(transfer.Memo)
 	return TransactionView{
 		ID: receipt.ID, Result: receipt.Proof.Result.String(), Sender: transfer.Sender.Address().String(), Recipient: transfer.Recipient.String(),
-		Amount: transfer.Amount, Fee: transfer.Fee, Nonce: transfer.Nonce, Memo: memo, Reference: reference,
+		Amount: transfer.Amount, Fee: transfer.Fee, Sponsor: formatSponsor(transfer), Nonce: transfer.Nonce, Memo: memo, Reference: reference,
 		Number: header.Number, BlockHash: header.Hash(), BlockTime: convertTimestamp(header.TimestampMS), Bucket: receipt.Proof.Bucket, Receipt: receipt.Encode(),
 	}
+}
+
+func formatSponsor(transfer *protocol.Transfer) string {
+	if sponsor, isSponsored := transfer.GetSponsor(); isSponsored {
+		return sponsor.Address().String()
+	}
+	return ""
 }
 
 func convertTimestamp(timestampMS uint64) time.Time {
@@ -104,6 +113,9 @@ func (v *ReceiptView) WriteText(writer io.Writer) {
 	writeField(writer, "from", "%s", v.Sender)
 	writeField(writer, "to", "%s", v.Recipient)
 	writeField(writer, "amount", "%s (fee %s, nonce %d)", v.Unit.FormatAmount(v.Amount), v.Unit.FormatAmount(v.Fee), v.Nonce)
+	if v.Sponsor != "" {
+		writeField(writer, "fee paid by", "%s", v.Sponsor)
+	}
 	if v.Memo != "" {
 		writeField(writer, "memo", "%q", v.Memo)
 	}
