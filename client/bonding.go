@@ -68,7 +68,7 @@ func (c *Client) BondCheckers(ctx context.Context, sender *Sender, request BondR
 
 // planDeposits returns the state of each key in bonds, and a payment for each that has no bond.
 func (c *Client) planDeposits(sender *Sender, request *BondRequest, bonds *Bonds) (bondings []Bonding, payments []PaymentRequest, _ error) {
-	owner, bondsByKey, memberCount := sender.key.PublicKey(), map[protocol.BLSKey]*protocol.Bond{}, 0
+	owner, bondsByKey, memberCount := sender.publicKey, map[protocol.BLSKey]*protocol.Bond{}, 0
 	for index := range bonds.Table.Bonds {
 		bond := &bonds.Table.Bonds[index]
 		if bondsByKey[bond.CheckerKey] = bond; bond.Status <= protocol.BondLeaving {
