@@ -17,8 +17,8 @@ type Chain struct {
 	epochs []*Epoch
 	// usedLength is shared by the chains whose epochs have one backing array, and is the length of the longest.
 	usedLength *atomic.Int64
-	// wrapScheme is applied to the scheme of each added epoch. It may be nil.
-	wrapScheme func(Scheme) Scheme
+	// wrapScheme replaces the scheme of each added epoch. It may be nil.
+	wrapScheme func(*Epoch) Scheme
 	// snapshot is set in place of epochs and wrapScheme in a live chain.
 	snapshot *atomic.Pointer[Chain]
 }
@@ -42,7 +42,7 @@ func (c *Chain) WithEpoch(next Epoch) (*Chain, error) {
 		return nil, err
 	}
 	if c.wrapScheme != nil {
-		next.Scheme = c.wrapScheme(next.Scheme)
+		next.Scheme = c.wrapScheme(&next)
 	}
 	extended := *c
 	extended.appendEpoch(next)
@@ -51,15 +51,24 @@ func (c *Chain) WithEpoch(next Epoch) (*Chain, error) {
 
 // WrapSchemes returns a copy of the chain in which each epoch's scheme is the result of wrap, also that of a later epoch.
 func (c *Chain) WrapSchemes(wrap func(Scheme) Scheme) *Chain {
+	return c.ReplaceSchemes(func(epoch *Epoch) Scheme { return wrap(epoch.Scheme) })
+}
+
+// ReplaceSchemes is WrapSchemes for a scheme that depends on the epoch's keys. wrap must not retain its argument.
+func (c *Chain) ReplaceSchemes(wrap func(*Epoch) Scheme) *Chain {
 	c = c.GetSnapshot()
 	wrapped := *c
 	wrapped.epochs, wrapped.wrapScheme = nil, wrap
 	if c.wrapScheme != nil {
-		wrapped.wrapScheme = func(scheme Scheme) Scheme { return wrap(c.wrapScheme(scheme)) }
+		wrapped.wrapScheme = func(epoch *Epoch) Scheme {
+			inner := *epoch
+			inner.Scheme = c.wrapScheme(epoch)
+			return wrap(&inner)
+		}
 	}
 	for _, epoch := range c.epochs {
 		replacement := *epoch
-		replacement.Scheme = wrap(epoch.Scheme)
+		replacement.Scheme = wrap(epoch)
 		wrapped.appendEpoch(replacement)
 	}
 	return &wrapped

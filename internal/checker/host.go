@@ -24,6 +24,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/internal/consensus/liststore"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/notices"
 	"github.com/sitarapay/bucketchain/internal/monitoring/health"
 	"github.com/sitarapay/bucketchain/internal/monitoring/participation"
@@ -70,6 +71,7 @@ type Host struct {
 	// syncedHead is the head that the status reports, so that a power loss never lowers final_number.
 	syncedHead   *protocol.Certificate
 	nextPollTime time.Duration
+	poolStatus   poolStatus
 	fatalErr     error
 	snapshot     atomic.Pointer[statusSnapshot]
 }
@@ -79,13 +81,14 @@ func New(options Options) (*Host, error) {
 	if err := options.Settings.Validate(); err != nil {
 		return nil, err
 	}
-	if hostCount := len(options.Chain.GetGenesisEpoch().Hosts); options.Index < 0 || options.Index >= hostCount {
+	if hostCount := len(options.Chain.GetGenesisEpoch().Hosts); options.Index < -1 || options.Index >= hostCount {
 		return nil, fmt.Errorf("host index %d is not below the host count %d", options.Index, hostCount)
 	}
 	h, chain, settings := &Host{options: options}, options.Records.Epochs.SelectChain(options.Chain), &options.Settings
 	directory := options.Directory.Bind(chain)
+	self := findSelf(directory, &options)
 	e := environment.New(options.Loop, environment.Options{
-		Chain: chain, Directory: directory, Self: directory.GetGenesisEpoch().HostPeers[options.Index], Network: options.Network, Overlay: options.Overlay,
+		Chain: chain, Directory: directory, Self: self, Network: options.Network, Overlay: options.Overlay,
 		Logger: options.Logger, Random: options.Random, Metrics: options.Metrics, MetricPrefix: "bucketchain_checker_", Fail: h.reportFatal,
 	})
 	h.environment = e
@@ -110,8 +113,8 @@ func New(options Options) (*Host, error) {
 		return nil, err
 	}
 	h.signer, err = signer.Open(signer.Options{
-		Chain: chain, Host: options.Index, Keys: options.Keys, Loop: e.Loop, FileSystem: options.FileSystem,
-		Logger: e.Logger, SignPerChecker: settings.SignPerChecker, OnFatal: e.Fail,
+		Chain: chain, Keyring: signer.Keyring{NodeKey: directory.GetMember(self).Key, Keys: options.Keys, Indexes: options.KeyIndexes},
+		Loop: e.Loop, FileSystem: options.FileSystem, Logger: e.Logger, SignPerChecker: settings.SignPerChecker, OnFatal: e.Fail,
 	})
 	if err != nil {
 		return nil, err
@@ -121,6 +124,13 @@ func New(options Options) (*Host, error) {
 	h.handleSyncedHead(h.finality.GetHead())
 	h.registerMetrics()
 	return h, nil
+}
+
+func findSelf(directory *membership.Directory, options *Options) wire.Peer {
+	if options.Index >= 0 {
+		return directory.GetGenesisEpoch().HostPeers[options.Index]
+	}
+	return directory.AddMember(membership.NewJoinedHost(options.NodeKey.PublicKey()))
 }
 
 func (h *Host) createComponents(store *bucketstore.Store) {
@@ -162,7 +172,8 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 		IsDecided: h.finality.IsDecided, GetHoldDelay: h.lists.GetHoldDelay, PublishFraudProof: h.gossip.PublishFraudProof,
 		MaySign: func(header *protocol.Header) bool { return h.recovery.MaySign(header) }, DescribeAnnouncement: h.epochs.DescribeVerdict,
 		Verification: bucketverification.Options{
-			Loop: e.Loop, Checkers: h.signer.ListCheckers(), WorkerCount: h.options.WorkerCount, Fetch: h.attachment.FetchBucket,
+			Loop: e.Loop, WorkerCount: h.options.WorkerCount, Fetch: h.attachment.FetchBucket,
+			ListCheckers: func(epoch *membership.Epoch) []uint32 { return h.signer.GetKeys(epoch.Epoch).Checkers },
 			OnValid: func(block *protocol.BlockContext, data *protocol.BucketData, result protocol.BucketResult) {
 				if len(result.IDs) > 0 {
 					store.Add(block, data, result)

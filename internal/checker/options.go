@@ -28,13 +28,15 @@ type Options struct {
 	Chain *protocol.Chain
 	// Directory assigns the handles of Network. If it is nil, they are the genesis positions.
 	Directory *membership.Directory
-	// Index is the host's index in the genesis.
+	// Index is the host's index in the genesis, or -1 for a host that joins with a deposit.
 	Index int
 	// NodeKey signs heartbeats, and a leaf's attachments.
 	NodeKey protocol.PrivateKey
-	Keys    protocol.CheckerKeys
-	Loop    eventloop.Loop
-	Network wire.Network
+	// Keys and KeyIndexes are those of a signer.Keyring.
+	Keys       protocol.CheckerKeys
+	KeyIndexes map[protocol.BLSKey]uint32
+	Loop       eventloop.Loop
+	Network    wire.Network
 	// Overlay is nil without leaves. Otherwise Network must be a router.Router.
 	Overlay *membership.Overlay
 	// FileSystem holds the signing record.

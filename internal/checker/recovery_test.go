@@ -181,7 +181,7 @@ func TestOperatorRecordEndsTheHaltAfterAThirdOfStakeIsWiped(t *testing.T) {
 		t.Fatalf("number %d became final with 60%% of stake", n.getFinalNumber())
 	}
 	n.crashHosts(n.hosts[0])
-	n.check(signer.ForceCreateRecord(n.hosts[0].fileSystem, n.Chain, 0))
+	n.check(signer.ForceCreateRecord(n.hosts[0].fileSystem, n.Chain, n.Chain.GetGenesisEpoch().Hosts[0].NodeKey))
 	n.startHosts(n.hosts[0])
 	n.waitForBlocks(1, 5*time.Second)
 	n.waitUntilReady(8*time.Second, n.hosts...)

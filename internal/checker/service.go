@@ -39,6 +39,8 @@ func (h *Host) getNotReadyReason(height uint64) string {
 		return "signing has stopped after an alarm: " + h.signer.GetAlarm()
 	case lastNumber != nil && h.finality.GetHead().Header.Number >= *lastNumber:
 		return fmt.Sprintf("signing has stopped: the host's stop statement ends the chain at number %d", *lastNumber)
+	case h.describePoolAbsence() != "":
+		return h.describePoolAbsence()
 	case h.recovery.IsRecovering():
 		return h.recovery.GetNotReadyReason()
 	}

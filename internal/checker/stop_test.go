@@ -17,7 +17,7 @@ const testLastNumber = 24
 func (n *network) signStopStatements(hosts ...*hostMachine) {
 	n.crashHosts(hosts...)
 	for _, host := range hosts {
-		_, err := signer.RecordLastNumber(host.fileSystem, n.Chain, positions.GetHostIndex(n.Chain, host.peer), 0, new(uint64(testLastNumber)))
+		_, err := signer.RecordLastNumber(host.fileSystem, n.Chain, n.Chain.GetGenesisEpoch().Hosts[positions.GetHostIndex(n.Chain, host.peer)].NodeKey, 0, new(uint64(testLastNumber)))
 		n.check(err)
 	}
 }

@@ -90,7 +90,7 @@ func (p *process) loadAddressBook(ctx context.Context) (*config.AddressBook, err
 		p.logger.Warn("ignoring an invalid address book", "error", err)
 	}
 	book, err := seeds.FetchAddressBook(ctx, seeds.Options{
-		URLs: p.config.Leaf.Seeds, Members: membership.ListGenesisMembers(p.Chain), LeafName: p.name, Stored: stored, Logger: p.logger,
+		URLs: p.config.Leaf.Seeds, Members: membership.ListGenesisMembers(p.Chain), LeafName: p.Directory.GetMember(p.getPeer()).Name, Stored: stored, Logger: p.logger,
 	})
 	if err != nil {
 		return nil, err

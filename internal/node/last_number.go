@@ -56,12 +56,16 @@ func (m *Member) SignStopStatement(directory *storage.Directory, number *uint64)
 	if err != nil {
 		return nil, 0, err
 	}
-	lastNumber, err := signer.RecordLastNumber(directory, m.Chain, m.Index, stored.Latest.Header.Number, number)
+	lastNumber, err := signer.RecordLastNumber(directory, m.Chain, m.Keys.NodeKey.PublicKey(), stored.Latest.Header.Number, number)
 	if err == nil {
 		err = m.SaveLastNumber(lastNumber)
 	}
 	if err != nil {
 		return nil, 0, err
 	}
-	return succession.SignStatement(stored.Chain, m.Index, m.GetCheckerKeys(), lastNumber, stored.Latest, stored.RecentHeaders...), stored.Latest.Header.Number, nil
+	keys := m.GetKeyring().ForEpoch(stored.Chain, stored.Chain.GetEpoch(lastNumber+1))
+	if keys.Err != nil {
+		return nil, 0, fmt.Errorf("the host signs nothing after number %d, but has no stop statement to make: %w", lastNumber, keys.Err)
+	}
+	return succession.SignStatement(stored.Chain, keys.Host, keys, lastNumber, stored.Latest, stored.RecentHeaders...), stored.Latest.Header.Number, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
@@ -27,7 +28,7 @@ type Member struct {
 	Keys             *keys.Private
 	// Directory has the handles of every part of the node.
 	Directory *membership.Directory
-	// Index is the node's index among the producers or among the hosts.
+	// Index is the node's index among the producers or among the hosts of the genesis, or -1 if that lacks the node.
 	Index int
 	// keysFile is the path of Keys.
 	keysFile string
@@ -58,7 +59,9 @@ func loadMember(ctx context.Context, configuration *config.Config, role api.Role
 		return nil, err
 	}
 	index, err := private.FindIndex(file, chain)
-	if err != nil {
+	if role == api.RoleChecker && chain.GetFirstEpochState() != nil && !hasGenesisKey(chain, private.NodeKey.PublicKey()) {
+		index = -1 // The host joins with a deposit.
+	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", configuration.KeysFile, err)
 	}
 	member, err := newMember(file, chain)
@@ -66,7 +69,12 @@ func loadMember(ctx context.Context, configuration *config.Config, role api.Role
 		return nil, err
 	}
 	member.Keys, member.Index, member.keysFile = private, index, configuration.KeysFile
+	member.Directory.AddMember(membership.NewJoinedHost(private.NodeKey.PublicKey())) // A founder has its handle already.
 	return member, nil
+}
+
+func hasGenesisKey(chain *protocol.Chain, key protocol.PublicKey) bool {
+	return slices.ContainsFunc(membership.ListGenesisMembers(chain), func(member membership.Member) bool { return member.Key == key })
 }
 
 // newMember returns a member without keys. It fails if two nodes of the genesis have the same key.
@@ -93,14 +101,20 @@ func loadGatewayMember(ctx context.Context, configuration *config.Config, logger
 }
 
 func (m *Member) getPeer() wire.Peer {
-	peer, _ := m.Directory.FindPeer(m.Keys.NodeKey.PublicKey()) // loadMember has found the key in the genesis.
+	peer, _ := m.Directory.FindPeer(m.Keys.NodeKey.PublicKey()) // loadMember has added the key.
 	return peer
 }
 
-// GetCheckerKeys returns the signing keys of a host.
-func (m *Member) GetCheckerKeys() *protocol.BLSCheckerKeys {
-	firstChecker, _ := m.Chain.GetGenesisEpoch().CheckerRange(m.Index)
-	return &protocol.BLSCheckerKeys{FirstChecker: firstChecker, Keys: m.Keys.CheckerKeys}
+// GetKeyring returns the signing keys of a host.
+func (m *Member) GetKeyring() *signer.Keyring {
+	keys, indexes := &protocol.BLSCheckerKeys{Keys: m.Keys.CheckerKeys}, map[protocol.BLSKey]uint32{}
+	if m.Index >= 0 {
+		keys.FirstChecker, _ = m.Chain.GetGenesisEpoch().CheckerRange(m.Index)
+	}
+	for offset, key := range keys.Keys {
+		indexes[key.PublicKey().Bytes()] = keys.FirstChecker + uint32(offset)
+	}
+	return &signer.Keyring{NodeKey: m.Keys.NodeKey.PublicKey(), Keys: keys, Indexes: indexes}
 }
 
 // InitializeData creates the data directory at path with an empty write-ahead log or signing record, which

@@ -53,7 +53,7 @@ func Migrate(configuration *config.Config, role api.Role, plan *protocol.Chain) 
 	if err := p.openStorage(role); err != nil || role != api.RoleChecker {
 		return genesisPath, err
 	}
-	return genesisPath, signer.MigrateRecord(p.directory, plan, member.Index)
+	return genesisPath, signer.MigrateRecord(p.directory, plan, member.Keys.NodeKey.PublicKey())
 }
 
 // installMigration adds the plan's migration to file at genesisPath, unless the node's data contradicts it.

@@ -103,8 +103,9 @@ func (p *process) loadGenesisState(ctx context.Context) (*state.State, error) {
 }
 
 func (p *process) newHost(random *rand.Rand) (stateMachine, httpserver.Options, error) {
+	keyring := p.GetKeyring()
 	options := checker.Options{
-		Chain: p.Chain, Directory: p.Directory, Index: p.Index, NodeKey: p.Keys.NodeKey, Keys: p.GetCheckerKeys(),
+		Chain: p.Chain, Directory: p.Directory, Index: p.Index, NodeKey: p.Keys.NodeKey, Keys: keyring.Keys, KeyIndexes: keyring.Indexes,
 		Loop: p.loop, Network: p.getRoleNetwork(), Overlay: p.overlay, FileSystem: p.directory, Database: p.database, Records: p.records,
 		Logger: p.logger, Metrics: p.registry, Random: random, OnFatal: p.stop, Settings: p.config.Checker,
 		WorkerCount: runtime.GOMAXPROCS(0),

@@ -33,7 +33,7 @@ func (g *Guard) enableListsIfHeadIsFresh() {
 
 // countLaterSigners returns the count of the certificate's signers whose hosts answered that they had not signed at its height.
 func (g *Guard) countLaterSigners(certificate *protocol.Certificate) (count int) {
-	if g.Directory.GetEpoch(certificate.Header.Number) != g.epoch {
+	if g.Directory.GetEpoch(certificate.Header.Number).Base != g.epoch {
 		return 0
 	}
 	for host := range g.epoch.Hosts {

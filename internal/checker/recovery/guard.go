@@ -104,7 +104,7 @@ type Guard struct {
 func NewGuard(options Options) *Guard {
 	g := &Guard{Options: options, nonce: options.Random.Uint64()}
 	g.startQueries()
-	g.resetLimitCopies()
+	g.getLimitEpoch()
 	return g
 }
 

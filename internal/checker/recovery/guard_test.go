@@ -73,7 +73,7 @@ func newFixtureWithBoundary(t *testing.T, firstNumber uint64) *fixture {
 		Chain: chain, Self: positions.GetHostPeer(chain, 0), Network: f, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
 	})
 	createErr := signer.CreateRecord(fileSystem, chain.ID, chain.GetGenesisEpoch().Hosts[0].NodeKey)
-	keys, err := signer.Open(signer.Options{Chain: chain, Loop: e.Loop, FileSystem: fileSystem})
+	keys, err := signer.Open(signer.Options{Chain: chain, Keyring: signer.Keyring{NodeKey: chain.GetGenesisEpoch().Hosts[0].NodeKey}, Loop: e.Loop, FileSystem: fileSystem})
 	if err := errors.Join(createErr, err); err != nil {
 		t.Fatal(err)
 	}

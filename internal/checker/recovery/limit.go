@@ -22,17 +22,24 @@ const (
 // limitCopies counts the hosts that have stored the last number of this host's stop statement. Surveys cannot carry
 // it, so these queries are routed if need be. The record notes their success, so they run once for each statement.
 type limitCopies struct {
+	// epoch is the Base of the current one. Messages and signing records name the owners of limits by its host indexes.
+	epoch   *membership.Epoch
 	holders *pool.Answers[struct{}]
 	queries *pool.Collection
 }
 
-// getLimitEpoch returns the epoch by whose host indexes messages and signing records name the owners of limits.
-func (g *Guard) getLimitEpoch() *membership.Epoch { return g.Directory.GetGenesisEpoch() }
+// getLimitEpoch returns limitCopies.epoch, after it has applied a change of the members.
+func (g *Guard) getLimitEpoch() *membership.Epoch {
+	if epoch := g.GetCurrentEpoch().Base; epoch != g.limitCopies.epoch {
+		g.Signer.SetLimitPool(epoch.Epoch, epoch.PoolNumber)
+		g.resetLimitCopies(epoch)
+	}
+	return g.limitCopies.epoch
+}
 
-func (g *Guard) resetLimitCopies() {
-	epoch := g.getLimitEpoch()
+func (g *Guard) resetLimitCopies(epoch *membership.Epoch) {
 	holders := pool.NewAnswers[struct{}](epoch)
-	g.limitCopies = limitCopies{holders, g.CollectQuorum(pool.Query{
+	g.limitCopies = limitCopies{epoch, holders, g.CollectQuorum(pool.Query{
 		Epoch: epoch, BuildRequest: g.buildQuery, IsMissing: holders.IsMissing,
 		Backoff: pool.Backoff{Initial: minLimitDelay, Max: max(queryBackoff.Max, time.Duration(len(epoch.Hosts))*limitDelayPerHost)},
 	})}
@@ -40,7 +47,7 @@ func (g *Guard) resetLimitCopies() {
 
 // sendLimit asks the hosts without a copy to store the last number, until a pool quorum has one.
 func (g *Guard) sendLimit() {
-	if g.Signer.NeedsLimitCopies() {
+	if g.getLimitEpoch(); g.Signer.NeedsLimitCopies() {
 		g.limitCopies.holders.SetAnswer(g.Self, &struct{}{})
 		g.checkLimitQuorum() // This host alone may be a pool quorum.
 		g.limitCopies.queries.Poll(g.Loop.Elapsed())
@@ -50,7 +57,7 @@ func (g *Guard) sendLimit() {
 // countLimitCopy takes a direct answer. A recovering sender may lack a record in which to keep its copy.
 func (g *Guard) countLimitCopy(sender wire.Peer, answer *wire.RecoveryAnswer) {
 	if g.Signer.NeedsLimitCopies() && answer.Nonce == g.nonce && !answer.IsRecovering &&
-		answer.ReceiverLimit != nil && answer.ReceiverLimit.LastNumber == *g.Signer.GetLastNumber() {
+		answer.ReceiverLimit != nil && *answer.ReceiverLimit == *g.Signer.GetLimit() {
 		g.limitCopies.holders.SetAnswer(sender, &struct{}{})
 		g.checkLimitQuorum()
 	}
@@ -75,9 +82,9 @@ func (g *Guard) needsDirectAnswer(answer *wire.RecoveryAnswer) bool {
 	return answer != nil && answer.HasLimits && !g.Signer.HasRecord()
 }
 
-// appendLimit appends the limit of owner, unless it is nil.
+// appendLimit appends the limit of owner, unless it is nil or owner is outside the pool.
 func (g *Guard) appendLimit(limits []wire.HostLimit, owner wire.Peer, limit *wire.SigningLimit) []wire.HostLimit {
-	if limit == nil {
+	if limit == nil || !g.getLimitEpoch().IsHost(owner) {
 		return limits
 	}
 	return append(limits, wire.HostLimit{Host: uint32(g.getLimitEpoch().GetHostIndex(owner)), Limit: *limit})
@@ -85,23 +92,26 @@ func (g *Guard) appendLimit(limits []wire.HostLimit, owner wire.Peer, limit *wir
 
 // storeLimits verifies and stores those of limits that are new, and then calls done. It never does after an invalid one.
 func (g *Guard) storeLimits(sender wire.Peer, limits []wire.HostLimit, done func()) {
-	finishStep := eventloop.NewJoin(len(limits)+1, done)
+	epoch, finishStep := g.getLimitEpoch(), eventloop.NewJoin(len(limits)+1, done)
 	for _, entry := range limits {
 		host, limit := int(entry.Host), &entry.Limit
-		if host >= len(g.getLimitEpoch().HostPeers) {
+		isOfPool := limit.PoolNumber == epoch.PoolNumber && epoch.HasKnownHosts()
+		if isOfPool && host >= len(epoch.HostPeers) {
 			return
 		}
-		if !g.Signer.IsLowerLimit(host, limit) {
+		if !isOfPool || !g.Signer.IsLowerLimit(host, limit) {
 			finishStep()
 			continue
 		}
-		key := sha256.Sum256(fmt.Appendf(nil, "limit %d %d %x", host, limit.LastNumber, limit.Signature[:]))
-		g.Verify(sender, key, func() error { return g.Signer.VerifyLimit(host, limit) }, func() {
+		key := sha256.Sum256(fmt.Appendf(nil, "limit %d %d %d %x", limit.PoolNumber, host, limit.LastNumber, limit.Signature[:]))
+		g.Verify(sender, key, func() error { return g.Signer.VerifyLimit(epoch.Epoch, host, limit) }, func() {
 			switch {
-			case !g.Signer.IsLowerLimit(host, limit):
-			case g.getLimitEpoch().HostPeers[host] == g.Self:
-				g.resetLimitCopies()
-				g.Signer.RestoreLastNumber(limit.LastNumber)
+			case epoch.HostPeers[host] == g.Self:
+				if g.Signer.IsLowerLastNumber(limit.LastNumber) {
+					g.resetLimitCopies(g.getLimitEpoch())
+					g.Signer.RestoreLastNumber(limit.LastNumber)
+				}
+			case g.getLimitEpoch() != epoch || !g.Signer.IsLowerLimit(host, limit):
 			default:
 				g.Signer.StorePeerLimit(host, limit)
 			}
@@ -116,11 +126,12 @@ func (g *Guard) storeLimits(sender wire.Peer, limits []wire.HostLimit, done func
 // the answers of different hosts complement each other.
 func (g *Guard) selectPeerLimits(receiver wire.Peer, known protocol.Bitmap) (limits []wire.HostLimit, hasMore bool) {
 	var missing, others []uint32
+	epoch := g.getLimitEpoch()
 	hosts := g.Signer.ListLimitHosts().Indexes()
 	start := g.Random.IntN(len(hosts) + 1)
 	for _, host := range slices.Concat(hosts[start:], hosts[:start]) {
 		switch {
-		case g.getLimitEpoch().HostPeers[host] == receiver:
+		case epoch.HostPeers[host] == receiver:
 		case known.Has(host):
 			others = append(others, host)
 		default:
@@ -129,7 +140,7 @@ func (g *Guard) selectPeerLimits(receiver wire.Peer, known protocol.Bitmap) (lim
 	}
 	hosts = slices.Concat(missing, others)
 	for _, host := range hosts[:min(len(hosts), wire.MaxAnswerLimitCount)] {
-		limits = g.appendLimit(limits, g.getLimitEpoch().HostPeers[host], g.Signer.GetPeerLimit(int(host)))
+		limits = g.appendLimit(limits, epoch.HostPeers[host], g.Signer.GetPeerLimit(int(host)))
 	}
 	return limits, len(missing) > wire.MaxAnswerLimitCount
 }

@@ -36,7 +36,7 @@ func (f *limitFixture) newGuard(t *testing.T, host int) *recovery.Guard {
 	e := environment.New(f.scheduler.NewLoop(), environment.Options{
 		Chain: chain, Self: positions.GetHostPeer(chain, host), Network: f, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
 	})
-	keys, err := signer.Open(signer.Options{Chain: chain, Host: host, Keys: f.testChain.HostKeys[host], Loop: e.Loop, FileSystem: storage.NewMemoryFileSystem(), Logger: e.Logger})
+	keys, err := signer.Open(signer.Options{Chain: chain, Keyring: signer.Keyring{NodeKey: chain.GetGenesisEpoch().Hosts[host].NodeKey, Keys: f.testChain.HostKeys[host]}, Loop: e.Loop, FileSystem: storage.NewMemoryFileSystem(), Logger: e.Logger})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -36,7 +36,7 @@ func (g *Guard) HandleConnect(peer wire.Peer) {
 // answer through a Surveyor, and get a routed query only if that answer does not suffice.
 func (g *Guard) needsQuery(host int) bool {
 	peer, answer := g.epoch.HostPeers[host], g.answers.GetAnswer(host)
-	return peer != g.Self && (g.Overlay == nil || g.Network.IsConnected(peer) || g.needsDirectAnswer(answer)) && g.rankAnswer(answer) != rankComplete
+	return peer != g.Self && (!g.Overlay.HasLeaves() || g.Network.IsConnected(peer) || g.needsDirectAnswer(answer)) && g.rankAnswer(answer) != rankComplete
 }
 
 func (g *Guard) buildQuery() wire.Message {

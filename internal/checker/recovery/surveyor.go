@@ -65,7 +65,7 @@ func NewSurveyor(guard *Guard, options SurveyorOptions) *Surveyor {
 func (s *Surveyor) Tick() {
 	g := s.guard
 	unixSecond := survey.GetUnixSecond(g.Loop.Now())
-	if s.schedule == nil || unixSecond == s.lastRequestUnixSecond || !g.needsSurvey() {
+	if !g.Overlay.HasLeaves() || unixSecond == s.lastRequestUnixSecond || !g.needsSurvey() {
 		return
 	}
 	if g.Loop.Elapsed() < s.connectDeadline && !slices.ContainsFunc(g.Producers, g.Network.IsConnected) {
@@ -104,6 +104,10 @@ func (s *Surveyor) HandleMessage(sender wire.Peer, message wire.Message) bool {
 
 func (s *Surveyor) answerQuery(coordinator wire.Peer, query *wire.SurveyQuery) {
 	g := s.guard
+	epoch := g.GetCurrentEpoch()
+	if query.PoolNumber != epoch.PoolNumber {
+		return
+	}
 	signed := &wire.SurveyAnswer{RoundID: query.RoundID, Answer: *g.buildClaims()}
 	signed.Answer.HasLimits = g.Signer.HasLimits()
 	if g.GetTimeSinceHead() >= minCertificateAge {
@@ -114,10 +118,10 @@ func (s *Surveyor) answerQuery(coordinator wire.Peer, query *wire.SurveyQuery) {
 	if signed.Answer.Final != nil || signed.Answer.Void != nil { // Certificates are not signed, so a sum cannot carry them.
 		route = wire.DirectRoute
 	}
-	g.Signer.SignSurvey(query.Root, claimsHash, func(signature protocol.Signature, hint []byte) {
+	g.Signer.SignSurvey(epoch.Epoch, query.Root, claimsHash, func(signature protocol.Signature, hint []byte) {
 		signed.Signature, signed.Hint = signature, hint
 		g.SendSignature(&pool.SignedAnswer{
-			Epoch: g.GetCurrentEpoch(), Direct: signed, Subject: query.Root, Message: g.Chain.BuildSurveyMessage(query.Root, claimsHash),
+			Epoch: epoch, Direct: signed, Subject: query.Root, Message: g.Chain.BuildSurveyMessage(query.Root, claimsHash),
 			Details: wire.Encode(survey.ExtractClaims(&signed.Answer)), Signature: signature,
 		}, coordinator, route)
 	})
@@ -126,9 +130,16 @@ func (s *Surveyor) answerQuery(coordinator wire.Peer, query *wire.SurveyQuery) {
 func (s *Surveyor) handleResult(coordinator wire.Peer, result *wire.SurveyResult) {
 	g := s.guard
 	survey.HandleCertificates(g.Finality, coordinator, result.Final, result.Void)
+	epoch := g.epoch
+	if result.PoolNumber != epoch.PoolNumber || !epoch.HasKnownHosts() {
+		return
+	}
 	g.Verify(coordinator, verification.Key{}, func() error {
-		return survey.VerifyResult(g.Chain, g.epoch.Epoch, g.epoch.GetHostIndex(g.Self), g.nonce, result)
+		return survey.VerifyResult(g.Chain, epoch.Epoch, epoch.GetHostIndex(g.Self), g.nonce, result)
 	}, func() {
+		if g.epoch != epoch {
+			return
+		}
 		for _, group := range result.Groups {
 			var signers []int
 			for _, host := range group.Hosts.Indexes() {

@@ -28,7 +28,13 @@ func (s *Signer) CheckSlot(slot uint64) error {
 }
 
 func (s *Signer) checkAnchor(anchor uint64) error {
-	return cmp.Or(s.checkEnabled(), s.record.checkLastNumber(anchor+1))
+	return cmp.Or(s.checkEnabled(), s.getListKeys(anchor).Err, s.record.checkLastNumber(anchor+1))
+}
+
+// signForAll signs with all of the host's checkers in the epoch of slot, for which checkAnchor has passed.
+func (s *Signer) signForAll(slot uint64, message []byte, done func(protocol.Signature)) {
+	keys := s.getListKeys(slot)
+	s.sign(keys, message, keys.Checkers, done)
 }
 
 // newSlotChange returns the floor that follows from slot being final. It keeps the record bounded on a host that
@@ -58,7 +64,7 @@ func (s *Signer) SignProposal(proposal *protocol.ListProposal, done func(protoco
 	if err := s.recordProposal(proposal); err != nil {
 		return err
 	}
-	s.sign(s.options.Chain.BuildListMessage(proposal), []uint32{proposal.Author}, done)
+	s.sign(s.getListKeys(proposal.Slot), s.options.Chain.BuildListMessage(proposal), []uint32{proposal.Author}, done)
 	return nil
 }
 
@@ -68,7 +74,7 @@ func (s *Signer) SignAcknowledgement(proposal *protocol.ListProposal, done func(
 	if err := s.recordProposal(proposal); err != nil {
 		return err
 	}
-	s.sign(s.options.Chain.BuildAcknowledgementMessage(proposal.Hash()), s.checkers, done)
+	s.signForAll(proposal.Slot, s.options.Chain.BuildAcknowledgementMessage(proposal.Hash()), done)
 	return nil
 }
 
@@ -106,7 +112,7 @@ func (s *Signer) SignConfirmation(list *protocol.CertifiedList, anchor uint64, d
 		change.Confirmed = []requiredList{*findList(s.dueLists, hash)}
 		s.applyOrDefer(change)
 	}
-	s.sign(s.options.Chain.BuildConfirmationMessage(hash, anchor), s.checkers, done)
+	s.signForAll(anchor, s.options.Chain.BuildConfirmationMessage(hash, anchor), done)
 	return nil
 }
 
@@ -131,7 +137,7 @@ func (s *Signer) SignResolvedConfirmation(hash protocol.Hash, number, anchor uin
 	if number > anchor+protocol.ListDeadlineOffset {
 		return newRefusal("the list is resolved in number %d, after the deadline of anchor %d", number, anchor)
 	}
-	s.sign(s.options.Chain.BuildConfirmationMessage(hash, anchor), s.checkers, done)
+	s.signForAll(anchor, s.options.Chain.BuildConfirmationMessage(hash, anchor), done)
 	return nil
 }
 

@@ -28,8 +28,8 @@ func (r *record) migrate(chain *protocol.Chain) error {
 }
 
 // MigrateRecord converts the record of a stopped host, as its next start would. A lost record stays lost.
-func MigrateRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int) error {
-	log, _, err := openRecord(fileSystem, chain, host, slog.Default())
+func MigrateRecord(fileSystem storage.FileSystem, chain *protocol.Chain, nodeKey protocol.PublicKey) error {
+	log, _, err := openRecord(fileSystem, chain, nodeKey, slog.Default())
 	if log == nil {
 		return err
 	}

@@ -29,14 +29,18 @@ func (h *harness) checkHasRecord(expected bool) {
 
 func TestListSignaturesWithoutARecordBindEveryLaterRecord(t *testing.T) {
 	for name, completeRecord := range map[string]func(h *harness, exported []byte){
-		"import":   func(h *harness, exported []byte) { h.check(signer.ImportRecord(h.fileSystem, h.Chain, 0, exported)) },
-		"create":   func(h *harness, _ []byte) { h.check(signer.ForceCreateRecord(h.fileSystem, h.Chain, 0)) },
+		"import": func(h *harness, exported []byte) {
+			h.check(signer.ImportRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, exported))
+		},
+		"create": func(h *harness, _ []byte) {
+			h.check(signer.ForceCreateRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey))
+		},
 		"recovery": func(h *harness, _ []byte) { h.restart() },
 		"move": func(h *harness, exported []byte) {
 			partial := h.export()
 			h.fileSystem = storage.NewMemoryFileSystem()
-			h.check(signer.ImportRecord(h.fileSystem, h.Chain, 0, partial))
-			h.check(signer.ImportRecord(h.fileSystem, h.Chain, 0, exported))
+			h.check(signer.ImportRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, partial))
+			h.check(signer.ImportRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, exported))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -59,7 +63,7 @@ func TestPartialRecordCountsAsLostAfterARestartAndAMove(t *testing.T) {
 		h.checkRefused(h.recordLastNumber(5))
 		partial := h.export()
 		h.fileSystem = storage.NewMemoryFileSystem()
-		h.check(signer.ImportRecord(h.fileSystem, h.Chain, 0, partial))
+		h.check(signer.ImportRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, partial))
 	}
 }
 
@@ -71,7 +75,7 @@ func TestImportOfAPartialRecordDoesNotReviveAnOlderOne(t *testing.T) {
 	h.signListWithoutRecord()
 	partial := h.export()
 	h.fileSystem = older
-	h.check(signer.ImportRecord(older, h.Chain, 0, partial))
+	h.check(signer.ImportRecord(older, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, partial))
 	h.checkRefused(h.recordLastNumber(5))
 	h.checkHasRecord(false)
 	h.restart()

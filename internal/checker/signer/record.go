@@ -2,6 +2,7 @@ package signer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -38,7 +39,9 @@ type record struct {
 	LastNumber *uint64 `json:"last_number,omitempty"`
 	// CopiedLastNumber, if not nil, is the lowest last number that a pool quorum has stored in PeerLimits.
 	CopiedLastNumber *uint64 `json:"copied_last_number,omitempty"`
-	// PeerLimits holds the lowest limit that each other host has sent, by host index.
+	// CopiedPoolNumber names that pool.
+	CopiedPoolNumber uint64 `json:"copied_pool_number,omitzero"`
+	// PeerLimits holds the lowest limit that each other host has sent, by host index. A later pool's replaces an earlier one's.
 	PeerLimits map[int]wire.SigningLimit `json:"peer_limits,omitempty"`
 	// IsForced reports that ForceCreateRecord made this record and that it has no vote, so it does not bound earlier votes.
 	IsForced bool `json:"is_forced,omitzero"`
@@ -180,8 +183,8 @@ func (r *record) merge(other *record) {
 	if other.LastNumber != nil && r.checkLastNumber(*other.LastNumber) == nil {
 		r.LastNumber = other.LastNumber
 	}
-	if other.CopiedLastNumber != nil && (r.CopiedLastNumber == nil || *other.CopiedLastNumber < *r.CopiedLastNumber) {
-		r.CopiedLastNumber = other.CopiedLastNumber
+	if other.CopiedLastNumber != nil && (r.CopiedLastNumber == nil || cmp.Or(cmp.Compare(r.CopiedPoolNumber, other.CopiedPoolNumber), cmp.Compare(*other.CopiedLastNumber, *r.CopiedLastNumber)) < 0) {
+		r.CopiedLastNumber, r.CopiedPoolNumber = other.CopiedLastNumber, other.CopiedPoolNumber
 	}
 	for host, limit := range other.PeerLimits {
 		if r.PeerLimits == nil {

@@ -28,9 +28,7 @@ var ErrRefused = errors.New("signing refused")
 // Options are a Signer's dependencies.
 type Options struct {
 	Chain *protocol.Chain
-	// Host is the host's index in the genesis.
-	Host       int
-	Keys       protocol.CheckerKeys
+	Keyring
 	Loop       eventloop.Loop
 	FileSystem storage.FileSystem
 	// Logger may be nil.
@@ -44,9 +42,11 @@ type Options struct {
 // Signer signs for one host. Its methods and callbacks run on the loop.
 type Signer struct {
 	options Options
-	// epoch is the genesis epoch, by whose indexes Keys and the record name checkers and hosts.
-	epoch    *protocol.Epoch
-	checkers []uint32
+	// poolKeys caches GetKeys.
+	poolKeys []*PoolKeys
+	// limitEpoch and limitPoolNumber are the arguments of SetLimitPool.
+	limitEpoch      *protocol.Epoch
+	limitPoolNumber uint64
 	// record includes the changes that are not durable yet.
 	record *record
 	// hasLog reports that the log exists, or that a write will create it.
@@ -87,16 +87,15 @@ func Open(options Options) (*Signer, error) {
 	if err := removeExportMarker(options.FileSystem); err != nil {
 		return nil, err
 	}
-	log, stored, err := openRecord(options.FileSystem, options.Chain, options.Host, options.Logger)
+	log, stored, err := openRecord(options.FileSystem, options.Chain, options.NodeKey, options.Logger)
 	if err != nil {
 		return nil, err
 	}
 	if stored.LastNumber != nil {
 		options.Logger.Warn("a stop statement ends signing on this chain", "last_number", *stored.LastNumber)
 	}
-	epoch := options.Chain.GetGenesisEpoch()
 	return &Signer{
-		options: options, epoch: epoch, checkers: epoch.AppendCheckers(nil, options.Host), record: stored, log: log, hasLog: log != nil, needsRewrite: log == nil,
+		options: options, limitEpoch: options.Chain.GetGenesisEpoch(), record: stored, log: log, hasLog: log != nil, needsRewrite: log == nil,
 	}, nil
 }
 
@@ -113,9 +112,6 @@ func (s *Signer) Close() error {
 
 // HasRecord reports whether a record that is not partial existed at Open or has been created since.
 func (s *Signer) HasRecord() bool { return !s.record.IsPartial }
-
-// ListCheckers returns the host's pool indexes in ascending order. The caller must not modify them.
-func (s *Signer) ListCheckers() []uint32 { return s.checkers }
 
 // Enable ends recovery. It raises the floors, and creates the record if it was lost.
 func (s *Signer) Enable(floors Floors) {
@@ -201,7 +197,7 @@ func (s *Signer) AfterSync(callback func()) {
 // startWrite writes the queued changes with one sync. A compaction that is due starts right after the previous
 // write, so it usually has no waiter.
 func (s *Signer) startWrite() {
-	needsCompaction := s.appendedSize > compactionSize-s.options.Host%64<<12
+	needsCompaction := s.appendedSize > compactionSize-int(s.options.NodeKey[0])%64<<12
 	if s.inFlight != nil || s.isStopped || len(s.queued.entries) == 0 && !needsCompaction {
 		return
 	}
@@ -251,10 +247,10 @@ func (s *Signer) finishWrite(err error) {
 }
 
 // sign delivers the signature of message by checkers, after every earlier change is durable.
-func (s *Signer) sign(message []byte, checkers []uint32, done func(protocol.Signature)) {
+func (s *Signer) sign(keys *PoolKeys, message []byte, checkers []uint32, done func(protocol.Signature)) {
 	s.AfterSync(func() {
 		s.options.Loop.Go(func() func() {
-			signature := s.computeSignature(message, checkers)
+			signature := s.computeSignature(keys, message, checkers)
 			return func() {
 				if s.checkEnabled() == nil {
 					done(signature)
@@ -265,13 +261,13 @@ func (s *Signer) sign(message []byte, checkers []uint32, done func(protocol.Sign
 }
 
 // computeSignature runs outside the loop.
-func (s *Signer) computeSignature(message []byte, checkers []uint32) protocol.Signature {
+func (s *Signer) computeSignature(keys *PoolKeys, message []byte, checkers []uint32) protocol.Signature {
 	if !s.options.SignPerChecker {
-		return s.options.Keys.Sign(message, checkers)
+		return keys.Sign(message, checkers)
 	}
-	scheme, points := s.epoch.Scheme, make([]protocol.Point, len(checkers))
+	scheme, points := keys.Epoch.Scheme, make([]protocol.Point, len(checkers))
 	for index := range checkers {
-		point, err := scheme.DecodeSignature(s.options.Keys.Sign(message, checkers[index:index+1]))
+		point, err := scheme.DecodeSignature(keys.Sign(message, checkers[index:index+1]))
 		if err != nil {
 			panic(fmt.Sprintf("checker %d made an undecodable signature: %v", checkers[index], err))
 		}

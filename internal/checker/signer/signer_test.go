@@ -74,7 +74,7 @@ func newHarness(t failer) *harness { return newHarnessAtDepth(t, 0) }
 
 func newHarnessAtDepth(t failer, pipelineDepth int) *harness {
 	h := &harness{chainFixture: getFixtures()[pipelineDepth], t: t, scheduler: looptest.NewScheduler(1), fileSystem: storage.NewMemoryFileSystem()}
-	h.options = signer.Options{Chain: h.Chain, Keys: zeroKeys{}, OnFatal: func(err error) { h.fatalErr = err }}
+	h.options = signer.Options{Chain: h.Chain, Keyring: signer.Keyring{NodeKey: h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, Keys: zeroKeys{}}, OnFatal: func(err error) { h.fatalErr = err }}
 	h.check(signer.CreateRecord(h.fileSystem, protocol.Hash{}, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey))
 	h.restart()
 	return h
@@ -115,7 +115,7 @@ func (h *harness) settle() { h.scheduler.RunFor(time.Second) }
 
 func (h *harness) vote(height, variant int, set ...protocol.Hash) error {
 	defer h.settle()
-	return h.SignVote(h.blocks[height][variant], set, 0, h.ListCheckers(), func(protocol.Vote) {})
+	return h.SignVote(h.blocks[height][variant], set, 0, h.GetKeys(h.Chain.GetGenesisEpoch()).Checkers, func(protocol.Vote) {})
 }
 
 func ignoreSignature(protocol.Signature) {}
@@ -289,7 +289,7 @@ func TestLogStaysBoundedOnAHostThatNeverVotes(t *testing.T) {
 func (h *harness) signWithRealKeys(signPerChecker bool) (vote protocol.Vote) {
 	h.options.Keys, h.options.SignPerChecker = h.HostKeys[0], signPerChecker
 	h.restart()
-	h.check(h.SignVote(h.blocks[1][0], nil, 3, h.ListCheckers(), func(signed protocol.Vote) { vote = signed }))
+	h.check(h.SignVote(h.blocks[1][0], nil, 3, h.GetKeys(h.Chain.GetGenesisEpoch()).Checkers, func(signed protocol.Vote) { vote = signed }))
 	h.settle()
 	return vote
 }
@@ -315,7 +315,7 @@ func BenchmarkSignVote(b *testing.B) {
 				h.fileSystem, h.options.Chain, h.options.Keys, h.options.SignPerChecker = storage.NewMemoryFileSystem(), network.Chain, network.HostKeys[0], signPerChecker
 				h.restart()
 				for b.Loop() {
-					h.check(h.SignVote(block, nil, 0, h.ListCheckers()[:checkerCount], func(protocol.Vote) {}))
+					h.check(h.SignVote(block, nil, 0, h.GetKeys(h.Chain.GetGenesisEpoch()).Checkers[:checkerCount], func(protocol.Vote) {}))
 					h.settle()
 				}
 			})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -15,12 +16,12 @@ import (
 // RecordLastNumber durably forbids signing for any number above lastNumber, and returns that limit. With nil it
 // takes the lowest true one: the highest number that the host may have voted on, or finalNumber if that is higher.
 // The host must be stopped.
-func RecordLastNumber(fileSystem storage.FileSystem, chain *protocol.Chain, host int, finalNumber uint64, lastNumber *uint64) (_ uint64, err error) {
+func RecordLastNumber(fileSystem storage.FileSystem, chain *protocol.Chain, nodeKey protocol.PublicKey, finalNumber uint64, lastNumber *uint64) (_ uint64, err error) {
 	if _, err := fileSystem.ReadFile(exportMarkerName); !errors.Is(err, fs.ErrNotExist) {
 		return 0, cmp.Or(err, newRefusal("the signing record was exported, so the host may have voted elsewhere since; "+
 			"pass its current directory as --data-dir, or import the export here if the host never ran from it"))
 	}
-	log, stored, err := openRecord(fileSystem, chain, host, slog.Default())
+	log, stored, err := openRecord(fileSystem, chain, nodeKey, slog.Default())
 	if err != nil {
 		return 0, err
 	}
@@ -46,8 +47,8 @@ func RecordLastNumber(fileSystem storage.FileSystem, chain *protocol.Chain, host
 func (r *record) getVotedNumberLimit() uint64 { return max(r.VotedNumber, max(r.MinNumber, 1)-1) }
 
 // ReadVotedNumber returns the highest number on which the record of a stopped host shows that it may have voted.
-func ReadVotedNumber(fileSystem storage.FileSystem, chain *protocol.Chain, host int) (uint64, error) {
-	log, stored, err := openRecord(fileSystem, chain, host, slog.Default())
+func ReadVotedNumber(fileSystem storage.FileSystem, chain *protocol.Chain, nodeKey protocol.PublicKey) (uint64, error) {
+	log, stored, err := openRecord(fileSystem, chain, nodeKey, slog.Default())
 	if log == nil {
 		return 0, err
 	}
@@ -77,18 +78,26 @@ func (s *Signer) RestoreLastNumber(lastNumber uint64) {
 	}
 }
 
-// GetLimit returns the host's signed last number, or nil without a stop statement.
+// SetLimitPool selects the pool that holds the copies of limits, and by whose indexes they name hosts. The copies of an
+// earlier pool no longer count, so each host sends its limit again.
+func (s *Signer) SetLimitPool(epoch *protocol.Epoch, poolNumber uint64) {
+	s.limitEpoch, s.limitPoolNumber, s.limit = epoch, poolNumber, nil
+	maps.DeleteFunc(s.record.PeerLimits, func(_ int, limit wire.SigningLimit) bool { return limit.PoolNumber < poolNumber })
+}
+
+// GetLimit returns the host's signed last number, or nil without a stop statement or outside the pool.
 func (s *Signer) GetLimit() *wire.SigningLimit {
 	if lastNumber := s.record.LastNumber; lastNumber != nil && (s.limit == nil || s.limit.LastNumber != *lastNumber) {
-		s.limit = &wire.SigningLimit{LastNumber: *lastNumber, Signature: s.options.Keys.Sign(s.buildLimitMessage(*lastNumber), s.checkers)}
+		if keys := s.GetKeys(s.limitEpoch); keys.Err == nil {
+			s.limit = &wire.SigningLimit{LastNumber: *lastNumber, Signature: keys.Sign(s.buildLimitMessage(*lastNumber), keys.Checkers), PoolNumber: s.limitPoolNumber}
+		}
 	}
 	return s.limit
 }
 
-// VerifyLimit checks that host has signed limit. It is safe for concurrent use.
-func (s *Signer) VerifyLimit(host int, limit *wire.SigningLimit) error {
-	checkers := s.epoch.AppendCheckers(nil, host)
-	return s.epoch.VerifyCheckerSignature(limit.Signature, protocol.SignerGroup{Message: s.buildLimitMessage(limit.LastNumber), Checkers: checkers})
+// VerifyLimit checks that the host with an index in epoch has signed limit. It is safe for concurrent use.
+func (s *Signer) VerifyLimit(epoch *protocol.Epoch, host int, limit *wire.SigningLimit) error {
+	return epoch.VerifyCheckerSignature(limit.Signature, protocol.SignerGroup{Message: s.buildLimitMessage(limit.LastNumber), Checkers: epoch.AppendCheckers(nil, host)})
 }
 
 func (s *Signer) buildLimitMessage(lastNumber uint64) []byte {
@@ -100,15 +109,18 @@ func (s *Signer) HasLimits() bool { return s.record.LastNumber != nil || len(s.r
 
 // NeedsLimitCopies reports whether the host has a last number that no pool quorum is known to store.
 func (s *Signer) NeedsLimitCopies() bool {
-	return s.record.LastNumber != nil && (s.record.CopiedLastNumber == nil || *s.record.CopiedLastNumber != *s.record.LastNumber)
+	r := s.record
+	return s.GetLimit() != nil && (r.CopiedLastNumber == nil || *r.CopiedLastNumber != *r.LastNumber || r.CopiedPoolNumber < s.limitPoolNumber)
 }
 
 // RecordLimitCopies notes that a pool quorum stores the last number.
-func (s *Signer) RecordLimitCopies() { s.applyOrDefer(&record{CopiedLastNumber: s.record.LastNumber}) }
+func (s *Signer) RecordLimitCopies() {
+	s.applyOrDefer(&record{CopiedLastNumber: s.record.LastNumber, CopiedPoolNumber: s.limitPoolNumber})
+}
 
 // GetPeerLimit returns the stored limit of another host, or nil.
 func (s *Signer) GetPeerLimit(host int) *wire.SigningLimit {
-	if limit, isStored := s.record.PeerLimits[host]; isStored {
+	if limit, isStored := s.record.PeerLimits[host]; isStored && limit.PoolNumber == s.limitPoolNumber {
 		return &limit
 	}
 	return nil
@@ -116,7 +128,7 @@ func (s *Signer) GetPeerLimit(host int) *wire.SigningLimit {
 
 // IsLowerLimit reports whether limit is below the stored one of host, which may be this host.
 func (s *Signer) IsLowerLimit(host int, limit *wire.SigningLimit) bool {
-	if host == s.options.Host {
+	if host == s.GetKeys(s.limitEpoch).Host {
 		return s.IsLowerLastNumber(limit.LastNumber)
 	}
 	return s.record.isLowerPeerLimit(host, limit)
@@ -129,9 +141,9 @@ func (s *Signer) StorePeerLimit(host int, limit *wire.SigningLimit) {
 
 // ListLimitHosts returns the other hosts whose limit is stored.
 func (s *Signer) ListLimitHosts() protocol.Bitmap {
-	hosts := protocol.NewBitmap(len(s.epoch.Hosts))
-	for host := range s.record.PeerLimits {
-		if host >= 0 && host < len(s.epoch.Hosts) { // An import can have any index.
+	hosts := protocol.NewBitmap(len(s.limitEpoch.Hosts))
+	for host, limit := range s.record.PeerLimits {
+		if limit.PoolNumber == s.limitPoolNumber && host >= 0 && host < len(s.limitEpoch.Hosts) { // An import can have any index.
 			hosts.Set(uint32(host))
 		}
 	}
@@ -140,5 +152,5 @@ func (s *Signer) ListLimitHosts() protocol.Bitmap {
 
 func (r *record) isLowerPeerLimit(host int, limit *wire.SigningLimit) bool {
 	stored, isStored := r.PeerLimits[host]
-	return !isStored || limit.LastNumber < stored.LastNumber
+	return !isStored || cmp.Or(cmp.Compare(stored.PoolNumber, limit.PoolNumber), cmp.Compare(limit.LastNumber, stored.LastNumber)) < 0
 }

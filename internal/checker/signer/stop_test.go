@@ -11,19 +11,19 @@ func TestLastNumberCoversEveryVoteAndNeverRises(t *testing.T) {
 	h := newHarness(t)
 	h.check(h.vote(3, 0)) // two numbers above the final one
 	unlimited := h.export()
-	_, err := signer.RecordLastNumber(h.fileSystem, h.Chain, 0, 1, new(uint64(2)))
+	_, err := signer.RecordLastNumber(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, 1, new(uint64(2)))
 	h.checkRefused(err)
 	for _, requested := range []*uint64{nil, new(uint64(5))} {
-		if limit, err := signer.RecordLastNumber(h.fileSystem, h.Chain, 0, 1, requested); err != nil || limit != 3 {
+		if limit, err := signer.RecordLastNumber(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, 1, requested); err != nil || limit != 3 {
 			t.Fatalf("limit is %d with error %v, expected 3", limit, err)
 		}
 	}
 	limited := h.export()
 	h.fileSystem = storage.NewMemoryFileSystem()
-	_, err = signer.RecordLastNumber(h.fileSystem, h.Chain, 0, 1, nil)
+	_, err = signer.RecordLastNumber(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, 1, nil)
 	h.checkRefused(err)
-	h.check(signer.ImportRecord(h.fileSystem, h.Chain, 0, limited))
-	h.check(signer.ImportRecord(h.fileSystem, h.Chain, 0, unlimited))
+	h.check(signer.ImportRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, limited))
+	h.check(signer.ImportRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, unlimited))
 	h.restart()
 	h.check(h.vote(3, 0))
 	h.checkRefused(h.vote(4, 0))
@@ -32,7 +32,7 @@ func TestLastNumberCoversEveryVoteAndNeverRises(t *testing.T) {
 }
 
 func (h *harness) recordLastNumber(lastNumber uint64) error {
-	_, err := signer.RecordLastNumber(h.fileSystem, h.Chain, 0, 0, &lastNumber)
+	_, err := signer.RecordLastNumber(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, 0, &lastNumber)
 	return err
 }
 
@@ -47,7 +47,7 @@ func TestLastNumberCoversTheVotesBeforeARecovery(t *testing.T) {
 func TestForcedRecordGivesNoLastNumberBeforeItsFirstVote(t *testing.T) {
 	h := newHarness(t)
 	h.fileSystem = storage.NewMemoryFileSystem()
-	h.check(signer.ForceCreateRecord(h.fileSystem, h.Chain, 0))
+	h.check(signer.ForceCreateRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey))
 	exported := h.export()
 	h.checkRefused(h.recordLastNumber(5))
 	h.fileSystem = storage.NewMemoryFileSystem()
@@ -60,7 +60,9 @@ func TestForcedRecordGivesNoLastNumberBeforeItsFirstVote(t *testing.T) {
 
 func TestExportedRecordGivesNoLastNumberUntilItIsUsedAgain(t *testing.T) {
 	h := newHarness(t)
-	for _, resume := range []func(){h.restart, func() { h.check(signer.ImportRecord(h.fileSystem, h.Chain, 0, h.export())) }} {
+	for _, resume := range []func(){h.restart, func() {
+		h.check(signer.ImportRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, h.export()))
+	}} {
 		h.check(signer.MarkExported(h.fileSystem))
 		h.checkRefused(h.recordLastNumber(5))
 		resume()

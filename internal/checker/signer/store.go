@@ -46,8 +46,8 @@ func createRecordLog(fileSystem storage.FileSystem, content *record) error {
 // follows the loss of a third of stake's records. The host then trusts the empty record as it would an old one,
 // so it may count toward the dishonest stake at the undecided height. It keeps the contents of a partial record.
 // The error wraps fs.ErrExist if any other record exists.
-func ForceCreateRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int) error {
-	log, stored, err := openRecord(fileSystem, chain, host, slog.Default())
+func ForceCreateRecord(fileSystem storage.FileSystem, chain *protocol.Chain, nodeKey protocol.PublicKey) error {
+	log, stored, err := openRecord(fileSystem, chain, nodeKey, slog.Default())
 	if err != nil {
 		return err
 	}
@@ -80,15 +80,15 @@ func ExportRecord(fileSystem storage.FileSystem) ([]byte, error) {
 // ImportRecord merges an exported record into the host's, and creates that if needed. The result refuses
 // everything that either refuses. It is partial if the export is, since the host may have voted after the stored record
 // and then lost that vote. The host must be stopped.
-func ImportRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int, exported []byte) error {
+func ImportRecord(fileSystem storage.FileSystem, chain *protocol.Chain, nodeKey protocol.PublicKey, exported []byte) error {
 	imported, err := decodeRecord(exported)
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(imported.checkOwner(chain, host), imported.migrate(chain)); err != nil {
+	if err := cmp.Or(imported.checkOwner(chain, nodeKey), imported.migrate(chain)); err != nil {
 		return err
 	}
-	log, stored, err := openRecord(fileSystem, chain, host, slog.Default())
+	log, stored, err := openRecord(fileSystem, chain, nodeKey, slog.Default())
 	if err != nil {
 		return err
 	}
@@ -133,12 +133,12 @@ func ReadFinality(fileSystem storage.FileSystem) (parent *protocol.Certificate, 
 	return parent, stored.Alarm != "", log.Close()
 }
 
-func (r *record) checkOwner(chain *protocol.Chain, host int) error {
+func (r *record) checkOwner(chain *protocol.Chain, nodeKey protocol.PublicKey) error {
 	if r.ChainID != chain.ID && r.ChainID != (protocol.Hash{}) {
 		return fmt.Errorf("%w: chain ID is %s, expected %s", ErrForeignRecord, r.ChainID, chain.ID)
 	}
-	if expected := &chain.GetGenesisEpoch().Hosts[host]; r.NodeKey != expected.NodeKey {
-		return fmt.Errorf("%w: node key is %x, host %q has %x", ErrForeignRecord, r.NodeKey[:], expected.Name, expected.NodeKey[:])
+	if r.NodeKey != nodeKey {
+		return fmt.Errorf("%w: node key is %x, the host has %x", ErrForeignRecord, r.NodeKey[:], nodeKey[:])
 	}
 	return nil
 }
@@ -169,8 +169,8 @@ func readRecord(fileSystem storage.FileSystem, logger *slog.Logger) (*storage.Fi
 
 // openRecord returns the host's record, compacted. If the record is lost, it returns a nil log
 // and an empty partial record. A record that its two copies cannot restore counts as lost and is renamed.
-func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int, logger *slog.Logger) (*storage.FileLog, *record, error) {
-	owner := &record{ChainID: chain.ID, NodeKey: chain.GetGenesisEpoch().Hosts[host].NodeKey, IsPartial: true, IsMigrated: chain.GetMigration() != nil}
+func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, nodeKey protocol.PublicKey, logger *slog.Logger) (*storage.FileLog, *record, error) {
+	owner := &record{ChainID: chain.ID, NodeKey: nodeKey, IsPartial: true, IsMigrated: chain.GetMigration() != nil}
 	log, stored, err := readRecord(fileSystem, logger)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -181,7 +181,7 @@ func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, host int, 
 	case err != nil:
 		return nil, nil, err
 	}
-	if err = cmp.Or(stored.checkOwner(chain, host), stored.migrate(chain)); err == nil {
+	if err = cmp.Or(stored.checkOwner(chain, nodeKey), stored.migrate(chain)); err == nil {
 		stored.prune(chain)
 		err = log.Replace(stored.encode())
 	}

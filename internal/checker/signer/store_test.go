@@ -20,7 +20,7 @@ func (h *harness) export() []byte {
 }
 
 func (h *harness) importAndRestart(exported []byte) {
-	h.check(signer.ImportRecord(h.fileSystem, h.Chain, 0, exported))
+	h.check(signer.ImportRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, exported))
 	h.restart()
 }
 
@@ -66,18 +66,18 @@ func TestRecordOfAnotherChainOrHostOrVersionIsRefused(t *testing.T) {
 	options := testchain.NewOptions()
 	options.BlockIntervalMS++
 	for name, test := range map[string]struct{ err, expected error }{
-		"host":      {signer.ImportRecord(storage.NewMemoryFileSystem(), h.Chain, 1, exported), signer.ErrForeignRecord},
-		"chain":     {signer.ImportRecord(storage.NewMemoryFileSystem(), testchain.New(options).Chain, 0, exported), signer.ErrForeignRecord},
-		"version":   {signer.ImportRecord(h.fileSystem, h.Chain, 0, bytes.Replace(exported, []byte(`"version": 1`), []byte(`"version": 2`), 1)), signer.ErrFormat},
-		"truncated": {signer.ImportRecord(h.fileSystem, h.Chain, 0, exported[:len(exported)/2]), signer.ErrFormat},
-		"two":       {signer.ImportRecord(h.fileSystem, h.Chain, 0, bytes.Repeat(exported, 2)), signer.ErrFormat},
-		"existing":  {signer.ForceCreateRecord(h.fileSystem, h.Chain, 0), fs.ErrExist},
+		"host":      {signer.ImportRecord(storage.NewMemoryFileSystem(), h.Chain, h.Chain.GetGenesisEpoch().Hosts[1].NodeKey, exported), signer.ErrForeignRecord},
+		"chain":     {signer.ImportRecord(storage.NewMemoryFileSystem(), testchain.New(options).Chain, testchain.New(options).Chain.GetGenesisEpoch().Hosts[0].NodeKey, exported), signer.ErrForeignRecord},
+		"version":   {signer.ImportRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, bytes.Replace(exported, []byte(`"version": 1`), []byte(`"version": 2`), 1)), signer.ErrFormat},
+		"truncated": {signer.ImportRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, exported[:len(exported)/2]), signer.ErrFormat},
+		"two":       {signer.ImportRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, bytes.Repeat(exported, 2)), signer.ErrFormat},
+		"existing":  {signer.ForceCreateRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey), fs.ErrExist},
 	} {
 		if !errors.Is(test.err, test.expected) {
 			t.Errorf("%s: error is %v, expected %v", name, test.err, test.expected)
 		}
 	}
-	h.options.Host = 1
+	h.options.NodeKey = h.Chain.GetGenesisEpoch().Hosts[1].NodeKey
 	if err := h.open(); !errors.Is(err, signer.ErrForeignRecord) {
 		t.Errorf("opening another host's record: error is %v", err)
 	}
@@ -113,7 +113,7 @@ func TestDamagedRecordCountsAsLostAndDoesNotBlockTheStart(t *testing.T) {
 			t.Fatal("the signer has a record")
 		}
 	}
-	h.check(signer.ForceCreateRecord(h.fileSystem, h.Chain, 0))
+	h.check(signer.ForceCreateRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey))
 	if h.check(h.open()); !h.HasRecord() {
 		t.Fatal("the signer has no record")
 	}
@@ -124,7 +124,7 @@ func TestReleasedRecordKeepsItsListRestrictions(t *testing.T) {
 	released, err := os.ReadFile("testdata/record-0.1.1.json")
 	h.check(err)
 	h.fileSystem = storage.NewMemoryFileSystem()
-	h.check(signer.ImportRecord(h.fileSystem, h.Chain, 0, released))
+	h.check(signer.ImportRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, released))
 	if exported := h.export(); string(exported) != string(released) {
 		t.Fatalf("the record has changed to %s", exported)
 	}
@@ -146,7 +146,7 @@ func FuzzImportRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, exported []byte) {
 		h := newHarness(t)
 		h.check(h.vote(2, 0))
-		_ = signer.ImportRecord(h.fileSystem, h.Chain, 0, exported)
+		_ = signer.ImportRecord(h.fileSystem, h.Chain, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey, exported)
 		h.restart()
 		h.checkRefused(h.vote(2, 1))
 	})

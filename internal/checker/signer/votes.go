@@ -42,7 +42,7 @@ func (s *Signer) GetJustification() (parent *protocol.Certificate, void *protoco
 
 // recordBlock applies the signing rule: one header per height, in increasing heights.
 func (s *Signer) recordBlock(block Block, isVote bool) error {
-	if err := cmp.Or(s.checkEnabled(), s.record.checkLastNumber(block.getNumber())); err != nil {
+	if err := cmp.Or(s.checkEnabled(), s.getBlockKeys(block).Err, s.record.checkLastNumber(block.getNumber())); err != nil {
 		return err
 	}
 	if s.isSigningOnlyLists {
@@ -90,7 +90,7 @@ func (s *Signer) SignVote(block Block, set protocol.ListSet, draw uint32, checke
 	}
 	vote := protocol.Vote{HeaderHash: block.Sealed.Header.Hash(), ListSetHash: set.Hash(), Draw: draw, Checkers: checkers}
 	message := s.options.Chain.BuildVoteMessage(vote.HeaderHash, block.Sealed.Seed(), vote.ListSetHash, draw)
-	s.sign(message, checkers, func(signature protocol.Signature) {
+	s.sign(s.getBlockKeys(block), message, checkers, func(signature protocol.Signature) {
 		vote.Signature = signature
 		done(vote)
 	})
@@ -102,7 +102,7 @@ func (s *Signer) SignVoid(block Block, done func(protocol.Signature)) error {
 	if err := s.recordBlock(block, false); err != nil {
 		return err
 	}
-	header := &block.Sealed.Header
-	s.sign(s.options.Chain.BuildVoidMessage(header.Height, header.Hash(), header.ParentHash), s.checkers, done)
+	header, keys := &block.Sealed.Header, s.getBlockKeys(block)
+	s.sign(keys, s.options.Chain.BuildVoidMessage(header.Height, header.Hash(), header.ParentHash), keys.Checkers, done)
 	return nil
 }

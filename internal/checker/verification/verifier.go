@@ -19,8 +19,8 @@ const maxBackupWorkerCount = 2
 // Options are the dependencies that all of a host's Verifiers share.
 type Options struct {
 	Loop eventloop.Loop
-	// Checkers holds the host's pool indexes in ascending order.
-	Checkers []uint32
+	// ListCheckers returns the host's pool indexes in an epoch, in ascending order.
+	ListCheckers func(*membership.Epoch) []uint32
 	// WorkerCount bounds the concurrent verifications of one block's draw 0 buckets. 0 is the same as 1.
 	WorkerCount int
 	// Fetch is relay.Receiver.Fetch.
@@ -103,7 +103,7 @@ func (v *Verifier) HasDraw(draw uint32) bool { return v.members[draw] != nil }
 func (v *Verifier) ListMembers(committee wire.Committee) []uint32 {
 	if !v.HasDraw(committee.Draw) {
 		members, assignment := map[uint32][]uint32{}, v.committees.Draw(committee.Draw)
-		for _, checker := range v.options.Checkers {
+		for _, checker := range v.options.ListCheckers(v.epoch) {
 			bucket, _ := assignment.Locate(checker)
 			members[bucket] = append(members[bucket], checker)
 		}

@@ -39,7 +39,7 @@ func TestOwnBucketGoesFirstAndThenTheMostRequestedBackups(t *testing.T) {
 	// offsets holds the distance of each verified bucket from own.
 	var offsets []uint32
 	verifier := verification.NewVerifier(&verification.Options{
-		Loop: scheduler.NewLoop(), Checkers: []uint32{0},
+		Loop: scheduler.NewLoop(), ListCheckers: func(*membership.Epoch) []uint32 { return []uint32{0} },
 		Fetch: func(_ *protocol.Header, _ *protocol.Committees, bucket uint32, _ func(wire.Peer) bool, done func(*protocol.BucketData)) {
 			done(&block.Buckets[bucket])
 		},

@@ -84,7 +84,7 @@ func New(options Options, finalNumber uint64) *Voter {
 	newBudget := func(countPerRefill int) *budget.Budget {
 		return options.NewBudget(float64(countPerRefill)/min(epoch.BlockInterval(), time.Second).Seconds(), burstRefillCount*countPerRefill)
 	}
-	backupsPerRefill := max(min(len(options.Signer.ListCheckers()), int(epoch.BucketCount))*3/4, minBackupsPerRefill)
+	backupsPerRefill := max(min(max(epoch.GetStake(options.Self), options.Signer.CountKeys()), int(epoch.BucketCount))*3/4, minBackupsPerRefill)
 	return &Voter{earlyBackups: make([]*wire.BackupRequest, len(options.Producers)), finalNumber: finalNumber, shared: &shared{
 		Options: options, listSetBudget: newBudget(listSetsPerRefill), drawBudget: newBudget(drawsPerRefill), backupBudget: newBudget(backupsPerRefill),
 		sentVotes:   options.NewCounter("votes", "Votes signed and sent, backup votes included."),
@@ -196,7 +196,9 @@ func (v *Voter) HandleFinal(finalNumber uint64) {
 		}
 	}
 	v.finalNumber = finalNumber
-	v.missedVotes.Add(float64(missedCount))
+	if v.Directory.GetEpoch(finalNumber - 1).IsHost(v.Self) {
+		v.missedVotes.Add(float64(missedCount))
+	}
 }
 
 // IsOutpaced reports whether the latest closed block was decided before the host had verified its buckets.

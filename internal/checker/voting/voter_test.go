@@ -14,6 +14,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/checker/verification"
 	"github.com/sitarapay/bucketchain/internal/checker/voting"
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
@@ -42,7 +43,7 @@ func TestChildIsVerifiedAtOnceAndSignedOnlyOnceItIsJustified(t *testing.T) {
 	e := environment.New(scheduler.NewLoop(), environment.Options{
 		Chain: chain, Self: positions.GetHostPeer(chain, 0), Network: stub, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)), Fail: fail,
 	})
-	keys, signerErr := signer.Open(signer.Options{Chain: chain, Keys: network.HostKeys[0], Loop: e.Loop, FileSystem: storage.NewMemoryFileSystem(), OnFatal: fail})
+	keys, signerErr := signer.Open(signer.Options{Chain: chain, Keyring: signer.Keyring{NodeKey: chain.GetGenesisEpoch().Hosts[0].NodeKey, Keys: network.HostKeys[0]}, Loop: e.Loop, FileSystem: storage.NewMemoryFileSystem(), OnFatal: fail})
 	store, storeErr := records.Open(storage.NewMemoryDatabase(), chain, records.NewArchiveRetention())
 	if err := errors.Join(signerErr, storeErr); err != nil {
 		t.Fatal(err)
@@ -55,7 +56,7 @@ func TestChildIsVerifiedAtOnceAndSignedOnlyOnceItIsJustified(t *testing.T) {
 		IsDecided: func(uint64) bool { return false },
 		MaySign:   func(*protocol.Header) bool { return true }, GetHoldDelay: func(uint64) time.Duration { return 0 },
 		Verification: verification.Options{
-			Loop: e.Loop, Checkers: keys.ListCheckers(),
+			Loop: e.Loop, ListCheckers: func(epoch *membership.Epoch) []uint32 { return keys.GetKeys(epoch.Epoch).Checkers },
 			Fetch: func(header *protocol.Header, _ *protocol.Committees, bucket uint32, _ func(wire.Peer) bool, done func(*protocol.BucketData)) {
 				e.Loop.Post(func() { done(&built[header.Height-1].Buckets[bucket]) })
 			},

@@ -208,7 +208,7 @@ func (s *session) signFirstVote(ballot *ballot, batch *voteBatch) {
 		return
 	}
 	draw := s.block.Committees.Draw(0)
-	checkers := slices.DeleteFunc(slices.Clone(s.Signer.ListCheckers()), func(checker uint32) bool {
+	checkers := slices.DeleteFunc(slices.Clone(s.Signer.GetKeys(s.block.Epoch.Epoch).Checkers), func(checker uint32) bool {
 		bucket, _ := draw.Locate(checker)
 		return !s.verifier.IsValid(bucket)
 	})

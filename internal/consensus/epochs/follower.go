@@ -208,8 +208,8 @@ func (f *Follower) addProofs(proven *protocol.Chain, proofs ...*protocol.EpochPr
 // appendEpoch stores the first of proofs with the state that getState returns outside the loop. onInvalid may be nil.
 func (f *Follower) appendEpoch(getState func() (*protocol.EpochState, error), onInvalid func(error)) {
 	proof := f.proofs[0]
-	if record := &proof.Record; len(record.Removed)+len(record.Added) > 0 || record.Configuration != nil {
-		f.Fail(fmt.Errorf("epoch %d changes the pool or the configuration, which this release cannot follow", record.Index))
+	if proof.Record.Configuration != nil {
+		f.Fail(fmt.Errorf("epoch %d changes the configuration, which this release cannot follow", proof.Record.Index))
 		return
 	}
 	f.isAppending, f.download = true, nil

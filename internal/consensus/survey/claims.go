@@ -51,7 +51,7 @@ func HashClaims(answer *wire.RecoveryAnswer, sharedLists []wire.ListReference) p
 }
 
 // VerifyResult checks that the groups of result are disjoint, and that their hosts signed their claims for a root
-// that commits to the nonce of the host with index requester in epoch. It verifies at most one signature for each group.
+// that commits to the nonce of the host with index requester in epoch, which is -1 outside the pool. It verifies at most one signature for each group.
 func VerifyResult(chain *protocol.Chain, epoch *protocol.Epoch, requester int, nonce uint64, result *wire.SurveyResult) error {
 	hostCount := len(epoch.Hosts)
 	if len(result.Groups) > wire.MaxSurveyGroupCount || len(result.SharedLists) > protocol.MaxListSetSize {
@@ -59,7 +59,7 @@ func VerifyResult(chain *protocol.Chain, epoch *protocol.Epoch, requester int, n
 			protocol.ErrInvalid, len(result.Groups), len(result.SharedLists), wire.MaxSurveyGroupCount, protocol.MaxListSetSize)
 	}
 	root, isWellFormed := protocol.ComputeMerkleRoot(protocol.HashSurveyNonce(uint32(requester), nonce), result.NonceIndex, result.NonceCount, result.Path)
-	if !isWellFormed || result.NonceCount > uint32(hostCount) {
+	if !isWellFormed || result.NonceCount > uint32(hostCount+countOutsideRequesters(epoch)) {
 		return fmt.Errorf("%w: path of %d hashes does not fit nonce %d of %d from %d hosts", protocol.ErrInvalid, len(result.Path), result.NonceIndex, result.NonceCount, hostCount)
 	}
 	signers := protocol.NewBitmap(hostCount)
@@ -84,4 +84,12 @@ func VerifyResult(chain *protocol.Chain, epoch *protocol.Epoch, requester int, n
 		}
 	}
 	return nil
+}
+
+// countOutsideRequesters bounds the requesters of one round that are outside the pool, as a waiting bond's host is.
+func countOutsideRequesters(epoch *protocol.Epoch) int {
+	if epoch.Record == nil {
+		return 0
+	}
+	return protocol.MaxPoolSize
 }

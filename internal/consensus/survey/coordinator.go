@@ -2,6 +2,7 @@ package survey
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,8 +45,10 @@ type Coordinator struct {
 	schedule *Schedule
 	verifier *aggregator.Verifier
 	// pending holds each host's latest request since the last round started.
-	pending  map[wire.Peer]*wire.SurveyRequest
-	backoffs backoffTable
+	pending map[wire.Peer]*wire.SurveyRequest
+	// backoffs belongs to the pool with poolNumber, because a host must query each later one again.
+	backoffs   backoffTable
+	poolNumber uint64
 	// No delay applies below exemptionEndNumber.
 	exemptionEndNumber uint64
 	// rounds holds the rounds that accept answers, by ID.
@@ -89,7 +92,7 @@ func NewCoordinator(options Options) *Coordinator {
 
 // HandleMessage reports whether message is one that hosts send to a coordinator, and if so takes it.
 func (c *Coordinator) HandleMessage(sender wire.Peer, message wire.Message) bool {
-	if c == nil || !c.GetCurrentEpoch().IsHost(sender) {
+	if c == nil || !c.Directory.IsAdmitted(sender) || c.Directory.IsProducer(sender) {
 		return false
 	}
 	switch message := message.(type) {
@@ -128,6 +131,14 @@ func (c *Coordinator) startRoundIfDue() {
 
 // isRoundNeeded reports whether a pending requester has no delay.
 func (c *Coordinator) isRoundNeeded() bool {
+	epoch := c.GetCurrentEpoch()
+	if epoch.PoolNumber != c.poolNumber {
+		c.poolNumber, c.backoffs = epoch.PoolNumber, backoffTable{}
+	}
+	maps.DeleteFunc(c.pending, func(requester wire.Peer, _ *wire.SurveyRequest) bool { return !c.Directory.IsAdmitted(requester) })
+	if len(c.pending) == 0 || !epoch.HasKnownHosts() {
+		return false
+	}
 	for requester := range c.pending {
 		if !c.backoffs.isDelayed(requester, c.Loop.Elapsed()) {
 			return true
@@ -148,13 +159,13 @@ func (c *Coordinator) isStallRecent() bool {
 func (c *Coordinator) startRound(unixSecond uint64) {
 	epoch := c.GetCurrentEpoch()
 	r := &round{epoch: epoch, requests: c.pending, answeredHosts: protocol.NewBitmap(len(epoch.Hosts))}
-	r.requesters = slices.DeleteFunc(slices.Clone(epoch.HostPeers), func(host wire.Peer) bool { return c.pending[host] == nil })
+	r.requesters = slices.DeleteFunc(slices.Clone(c.Directory.ListHosts()), func(host wire.Peer) bool { return c.pending[host] == nil })
 	nonceHashes := make([]protocol.Hash, len(r.requesters))
 	for index, requester := range r.requesters {
 		nonceHashes[index] = protocol.HashSurveyNonce(uint32(epoch.GetHostIndex(requester)), r.requests[requester].Nonce)
 	}
 	r.tree = protocol.NewMerkleTree(nonceHashes)
-	r.query = &wire.SurveyQuery{RoundID: c.Random.Uint64(), UnixSecond: unixSecond, Root: r.tree.Root(), DecidedHeight: c.Finality.GetDecidedHeight(), SharedLists: c.selectSharedLists()}
+	r.query = &wire.SurveyQuery{RoundID: c.Random.Uint64(), PoolNumber: epoch.PoolNumber, UnixSecond: unixSecond, Root: r.tree.Root(), DecidedHeight: c.Finality.GetDecidedHeight(), SharedLists: c.selectSharedLists()}
 	c.rounds[r.query.RoundID], c.pending, c.lastUnixSecond = r, map[wire.Peer]*wire.SurveyRequest{}, unixSecond
 	for index, delay := range resultDelays {
 		c.Loop.After(delay, func() {
@@ -260,11 +271,11 @@ func (c *Coordinator) sendResults(r *round, groups []wire.SurveyGroup) {
 	for index, requester := range r.requesters {
 		result := &wire.SurveyResult{
 			Nonce: r.requests[requester].Nonce, NonceIndex: uint32(index), NonceCount: uint32(len(r.requesters)), Path: r.tree.Path(index),
-			SharedLists: r.query.SharedLists, Groups: groups,
+			PoolNumber: r.epoch.PoolNumber, SharedLists: r.query.SharedLists, Groups: groups,
 		}
 		result.Final, result.Void = GetCertificatesAbove(c.Finality, r.requests[requester].DecidedHeight)
 		c.SendOrDeliver(result, requester)
-		if !c.isStallRecent() && r.recoveredStake >= r.epoch.PoolQuorum() {
+		if !c.isStallRecent() && r.epoch.PoolNumber == c.poolNumber && r.recoveredStake >= r.epoch.PoolQuorum() {
 			c.backoffs.recordRound(requester, c.Loop.Elapsed())
 		}
 	}

@@ -61,6 +61,8 @@ type SigningLimit struct {
 	_          struct{}           `cbor:",toarray"`
 	LastNumber uint64             `json:"last_number"`
 	Signature  protocol.Signature `json:"signature"`
+	// PoolNumber names the pool of the signer's index and keys. Other pools ignore the limit.
+	PoolNumber uint64 `json:"pool_number,omitzero"`
 }
 
 // RecoveryAnswer answers a RecoveryQuery. It counts once the receiver has verified certificates that reach

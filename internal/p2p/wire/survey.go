@@ -20,6 +20,8 @@ type SurveyRequest RecoveryQuery
 type SurveyQuery struct {
 	// RoundID is random, so that an answer to a round before the coordinator's restart matches no later one.
 	RoundID uint64
+	// PoolNumber names the pool whose hosts answer.
+	PoolNumber uint64
 	// UnixSecond is the second of survey.Schedule in which the round started, by the coordinator's clock.
 	UnixSecond uint64
 	// Root is the Merkle root of the requesters' nonces.
@@ -45,6 +47,8 @@ type SurveyAnswer struct {
 // SurveyResult carries some answers of a round to one of its requesters.
 type SurveyResult struct {
 	Nonce uint64
+	// PoolNumber is that of the query.
+	PoolNumber uint64
 	// Path proves Nonce at NonceIndex among NonceCount, and so implies the root.
 	NonceIndex, NonceCount uint32
 	Path                   []protocol.Hash

@@ -83,7 +83,7 @@ func NewInjector(options Options) *Injector {
 // EditProducerOptions attaches the injector to a producer.
 func (i *Injector) EditProducerOptions(options *producer.Options) {
 	i.attach(node{
-		Signer: Signer{options.Chain, wire.Peer(options.Index), options.Network, nil}, Loop: options.Loop, Records: options.Records,
+		Signer: Signer{options.Chain, wire.Peer(options.Index), options.Network, nil, options.Directory}, Loop: options.Loop, Records: options.Records,
 		Random: options.Random, Logger: options.Logger, RelaySettings: options.Settings.Relay, NodeKey: options.NodeKey, SealKey: options.SealKey,
 	})
 	options.Loop, options.Network = offsetLoop{options.Loop, i}, behaviorNetwork{i}
@@ -93,7 +93,7 @@ func (i *Injector) EditProducerOptions(options *producer.Options) {
 // EditCheckerOptions attaches the injector to a host.
 func (i *Injector) EditCheckerOptions(options *checker.Options) {
 	i.attach(node{
-		Signer: Signer{options.Chain, positions.GetHostPeer(options.Chain, options.Index), options.Network, options.Keys}, Loop: options.Loop,
+		Signer: Signer{options.Chain, positions.GetHostPeer(options.Chain, options.Index), options.Network, options.Keys, options.Directory}, Loop: options.Loop,
 		Records: options.Records, Random: options.Random, Logger: options.Logger,
 	})
 	options.Loop, options.Network = offsetLoop{options.Loop, i}, behaviorNetwork{i}

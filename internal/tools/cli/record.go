@@ -68,7 +68,7 @@ func newRecordImportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := signer.ImportRecord(directory, member.Chain, member.Index, exported); err != nil {
+		if err := signer.ImportRecord(directory, member.Chain, member.Keys.NodeKey.PublicKey(), exported); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.ErrOrStderr(), "imported the signing record of %s into %s\n", member.Keys.Name, directory.GetPath(signer.FileName))
@@ -92,7 +92,7 @@ toward the 30% of dishonest stake until the next block is final.`,
 		if !*isConfirmed {
 			return errors.New("an empty record may let this host sign twice at one height; read --help, then pass --accept-double-signing-risk")
 		}
-		if err := signer.ForceCreateRecord(directory, member.Chain, member.Index); err != nil {
+		if err := signer.ForceCreateRecord(directory, member.Chain, member.Keys.NodeKey.PublicKey()); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.ErrOrStderr(), "created an empty signing record for %s at %s\n", member.Keys.Name, directory.GetPath(signer.FileName))

@@ -164,7 +164,7 @@ func (n *Network) writePlan(ctx context.Context) (*protocol.Chain, error) {
 	}
 	votedNumbers := make([]uint64, len(n.children))
 	if err := n.runOnHosts(func(index int, member *node.Member, directory *storage.Directory) (err error) {
-		votedNumbers[index], err = signer.ReadVotedNumber(directory, member.Chain, member.Index)
+		votedNumbers[index], err = signer.ReadVotedNumber(directory, member.Chain, member.Keys.NodeKey.PublicKey())
 		return err
 	}); err != nil {
 		return nil, err

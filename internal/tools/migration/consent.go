@@ -48,7 +48,7 @@ func SignConsent(member *node.Member, settings *protocol.EpochSettings) *Consent
 	if member.Keys.Role == api.RoleProducer {
 		consent.Signature = member.Keys.SealShare.Sign(message)
 	} else {
-		consent.Signature = member.GetCheckerKeys().Sign(message, member.Chain.GetGenesisEpoch().AppendCheckers(nil, member.Index))
+		consent.Signature = member.GetKeyring().Keys.Sign(message, member.Chain.GetGenesisEpoch().AppendCheckers(nil, member.Index))
 	}
 	return consent
 }

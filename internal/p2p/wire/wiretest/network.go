@@ -22,7 +22,7 @@ type Network struct {
 	ExtraDelay func(sender, receiver wire.Peer, message wire.Message) time.Duration
 	// UseCodec passes each message through wire.Encode and wire.Decode, and panics if that fails.
 	UseCodec bool
-	// HasLink, if not nil, limits the pairs that connect. It must be symmetric, and constant from the first Attach on.
+	// HasLink, if not nil, limits the pairs that connect. It must be symmetric, and change only within UpdateLinks.
 	HasLink func(first, second wire.Peer) bool
 
 	scheduler *looptest.Scheduler
@@ -61,11 +61,11 @@ func (n *Network) NewEndpoint(self wire.Peer) *Endpoint { return &Endpoint{netwo
 func (e *Endpoint) Attach(loop eventloop.Loop, handler wire.Handler) {
 	e.network.Detach(e.self)
 	e.loop, e.handler = loop, handler
-	e.network.updateLinks(e.self, func() { e.network.endpoints[e.self] = e })
+	e.network.UpdateLinks(e.self, func() { e.network.endpoints[e.self] = e })
 }
 
 // Detach closes the connections of peer, as a crash does.
-func (n *Network) Detach(peer wire.Peer) { n.updateLinks(peer, func() { n.endpoints[peer] = nil }) }
+func (n *Network) Detach(peer wire.Peer) { n.UpdateLinks(peer, func() { n.endpoints[peer] = nil }) }
 
 // SetBlocked blocks or unblocks the direction from sender to receiver. The two peers are disconnected while
 // both directions are blocked; a one-way block loses messages silently.
@@ -105,8 +105,8 @@ func (n *Network) isConnected(first, second wire.Peer) bool {
 		(!n.getLink(first, second).isBlocked || !n.getLink(second, first).isBlocked)
 }
 
-// updateLinks applies change and reports the connections of peer that it opened or closed.
-func (n *Network) updateLinks(peer wire.Peer, change func()) {
+// UpdateLinks applies change and reports the connections of peer that it opened or closed.
+func (n *Network) UpdateLinks(peer wire.Peer, change func()) {
 	wasConnected := make([]bool, len(n.endpoints))
 	for other := range wasConnected {
 		wasConnected[other] = n.isConnected(peer, wire.Peer(other))
