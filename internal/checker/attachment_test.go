@@ -230,6 +230,22 @@ func TestLeavesReattachAfterRestarts(t *testing.T) {
 	n.checkProducersSeeNoLeaf()
 }
 
+func TestRecoveringHostAttractsNoLeaf(t *testing.T) {
+	n := startAttachedNetwork(t, nil)
+	n.crashHosts(n.hosts[:meshHostCount]...)
+	n.waitForBlocks(6, 10*time.Second)
+	n.wipeHosts(n.hosts[1])
+	n.sent = nil
+	n.waitUntil(10*time.Second, "an offer", func() bool {
+		return slices.ContainsFunc(n.sent, func(entry envelope) bool {
+			return entry.sender == n.hosts[1].peer && unwrapMessage[wire.AttachmentOffer](entry) != nil
+		})
+	})
+	if n.getMetric(n.hosts[1], "recovering") != 0 {
+		t.Fatal("a recovering host has offered to serve a leaf")
+	}
+}
+
 func TestInvalidVoteCostsOnlyItsLeafTheAttachment(t *testing.T) {
 	n := startAttachedNetwork(t, nil)
 	n.edit = func(entry envelope) bool {

@@ -145,6 +145,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 	h.relay = relay.NewReceiver(relay.Options{Chain: e.Chain, Directory: e.Directory, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Random: e.Random})
 	h.attachment = attachment.New(attachment.Options{
 		Environment: e, NodeKey: h.options.NodeKey, Fetch: h.relay.Fetch, FetchOverdue: h.relay.FetchOverdue, IsDecided: h.finality.IsDecided,
+		IsRecovering: func() bool { return h.recovery.IsRecovering() },
 	})
 	h.relay.Homes.IsAttached = h.attachment.IsAttached
 	h.gossip = gossip.New(gossip.Options{

@@ -23,6 +23,8 @@ type Options struct {
 	NodeKey protocol.PrivateKey
 	// Fetch obtains a bucket from the producers and their relays. FetchOverdue does not wait for a push.
 	Fetch, FetchOverdue FetchFunc
+	// IsRecovering reports whether the host may not vote yet.
+	IsRecovering func() bool
 	// IsDecided reports whether a height is known to be final or void.
 	IsDecided func(height uint64) bool
 }

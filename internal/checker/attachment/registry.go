@@ -18,6 +18,8 @@ const reportInterval = 10 * time.Second
 type registry struct {
 	Options
 	attachments []leafAttachment
+	// earlyLeaves get their offer after recovery. Until then producers assign this host no leaf, so each would count it as failed.
+	earlyLeaves []wire.Peer
 	// isChanged is set while the producers lack the current attachments.
 	isChanged      bool
 	nextReportTime time.Duration
@@ -55,8 +57,12 @@ func (r *registry) hasCapacityFor(leaf wire.Peer) bool {
 }
 
 func (r *registry) handleQuery(sender wire.Peer) {
-	if r.hasCapacityFor(sender) {
+	switch {
+	case !r.hasCapacityFor(sender):
+	case !r.IsRecovering():
 		r.Network.Send(&wire.AttachmentOffer{HasCapacity: true}, sender)
+	case len(r.earlyLeaves) < wire.MaxLeafCount && !slices.Contains(r.earlyLeaves, sender):
+		r.earlyLeaves = append(r.earlyLeaves, sender)
 	}
 }
 
@@ -109,6 +115,12 @@ func (r *registry) expelLeaf(leaf wire.Peer, cause error) {
 
 // Tick implements Role.
 func (r *registry) Tick() {
+	if len(r.earlyLeaves) > 0 && !r.IsRecovering() {
+		for _, leaf := range r.earlyLeaves {
+			r.handleQuery(leaf)
+		}
+		r.earlyLeaves = nil
+	}
 	if poolNumber := r.GetCurrentEpoch().PoolNumber; poolNumber != r.poolNumber {
 		r.poolNumber, r.nextReportTime = poolNumber, 0
 	}

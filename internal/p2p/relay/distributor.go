@@ -38,10 +38,11 @@ type Distributor struct {
 	resentShardCount uint64
 }
 
-// pool holds the constant tables of one epoch.
+// pool holds the constant tables of one epoch and one revision of the overlay.
 type pool struct {
 	*membership.Epoch
 	topology
+	overlayRevision uint64
 	// checkerHosts holds each checker's host. A look-up is several times faster than Epoch.FindHost.
 	checkerHosts  []uint32
 	isLeaf        []bool // Indexed by host.
@@ -53,7 +54,7 @@ type pool struct {
 }
 
 func newPool(epoch *membership.Epoch, options *Options) *pool {
-	p, overlay := &pool{Epoch: epoch, topology: newTopology(epoch.Epoch)}, options.Overlay
+	p, overlay := &pool{Epoch: epoch, overlayRevision: options.Overlay.GetRevision(), topology: newTopology(epoch.Epoch)}, options.Overlay
 	if overlay.HasLeaves() && !overlay.IsLeaf(options.Self) {
 		p.topology = newMeshTopology(epoch, overlay)
 	}
@@ -137,7 +138,7 @@ func (d *Distributor) Prepare(header, parent *protocol.Header, buckets []protoco
 		index := max(0, slices.IndexFunc(d.blocks, func(block *outgoingBlock) bool { return block.committees == nil }))
 		d.blocks = slices.Delete(d.blocks, index, index+1)
 	}
-	if epoch := d.Directory.GetEpoch(header.Number); d.pool == nil || d.pool.Epoch != epoch {
+	if epoch := d.Directory.GetEpoch(header.Number); d.pool == nil || d.pool.Epoch != epoch || d.pool.overlayRevision != d.Overlay.GetRevision() {
 		d.pool = newPool(epoch, &d.Options)
 		clear(d.pullBudgets)
 	}

@@ -41,7 +41,7 @@ func newScaleHost(n *scaleNetwork, peer wire.Peer, loop eventloop.Loop, network 
 		Chain: n.chain, Directory: n.directory, Self: peer, Network: network, Overlay: n.overlay, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(uint64(peer), 0)),
 	})}
 	h.role = attachment.New(attachment.Options{
-		Environment: h.Environment, NodeKey: n.nodeKeys[peer], IsDecided: func(height uint64) bool { return height <= h.decidedHeight },
+		Environment: h.Environment, NodeKey: n.nodeKeys[peer], IsRecovering: func() bool { return false }, IsDecided: func(height uint64) bool { return height <= h.decidedHeight },
 		Fetch: func(header *protocol.Header, committees *protocol.Committees, bucket uint32, isSource func(wire.Peer) bool, callback func(*protocol.BucketData)) {
 			h.getRelay().Fetch(header, committees, bucket, isSource, callback)
 		},
