@@ -192,7 +192,10 @@ var ErrNoEpochs = errors.New("the chain has no final block of protocol version 3
 // GetBonds returns the bond table of the epoch of certificate, which the client has verified. Nodes keep those of the
 // latest epochs. A table has about 200 bytes for each bond.
 func (c *Client) GetBonds(ctx context.Context, certificate *protocol.Certificate) (*Bonds, error) {
-	epoch := c.chain.GetEpoch(certificate.Header.Number)
+	return c.requestBonds(ctx, c.chain.GetEpoch(certificate.Header.Number), certificate)
+}
+
+func (c *Client) requestBonds(ctx context.Context, epoch *protocol.Epoch, certificate *protocol.Certificate) (*Bonds, error) {
 	if epoch.Record == nil {
 		return nil, ErrNoEpochs
 	}

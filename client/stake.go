@@ -9,7 +9,7 @@ import (
 
 // Earnings is the verified flow of money between one owner and the treasury, up to a final block.
 type Earnings struct {
-	// Deposited is the sum of the deposits that have become bonds. Queued is that of the later ones.
+	// Deposited is the sum of the deposits that have become bonds, and of the stakes from a predecessor. Queued is that of the later ones.
 	Deposited, Queued uint64
 	// Paid is the sum of the payouts: rewards, repaid stakes and a producer's share.
 	Paid uint64
@@ -26,15 +26,24 @@ func (b *Bonds) ListOwned(owner protocol.Address) []protocol.Bond {
 }
 
 // GetEarnings returns the earnings of owner at the block of bonds. Like GetStatement, it needs a producer or gateway
-// with the owner's whole history.
+// with the owner's whole history. On a successor they count from its genesis.
 func (c *Client) GetEarnings(ctx context.Context, bonds *Bonds, owner protocol.Address) (*Earnings, error) {
-	statement, err := c.GetStatement(ctx, owner, StatementOptions{ToNumber: bonds.Certificate.Header.Number})
+	statement, err := c.GetStatement(ctx, owner, StatementOptions{FromNumber: 1, ToNumber: bonds.Certificate.Header.Number})
 	if err != nil {
 		return nil, err
 	}
 	earnings, mayBeQueued := &Earnings{}, true
 	for _, bond := range bonds.ListOwned(owner) {
 		earnings.Held += bond.Balance
+	}
+	if c.chain.InheritedBondsHash != (protocol.Hash{}) {
+		first, err := c.requestBonds(ctx, c.chain.GetEpoch(1), nil)
+		if err != nil {
+			return nil, err
+		}
+		for _, bond := range first.ListOwned(owner) { // Only an inherited bond starts with a balance.
+			earnings.Deposited += bond.Balance
+		}
 	}
 	for _, entry := range slices.Backward(statement.Entries) {
 		switch kind := entry.Proof.Transfer.Kind(); {

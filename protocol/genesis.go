@@ -53,7 +53,10 @@ func (g *Genesis) Open() (*Chain, error) {
 	case err != nil || g.Migration == nil && g.Spec.Epochs == nil:
 		return chain, err
 	case g.Migration == nil:
-		state, err = computeGenesisState(chain, g.InheritedBonds)
+		if state, err = computeGenesisState(chain, g.InheritedBonds); err == nil {
+			// A predecessor's deposits are inherited bonds, so the state of number 0 has none queued.
+			chain.GetGenesisEpoch().CollectedDepositCount = state.Table.DepositCount
+		}
 	case g.Spec.Epochs != nil:
 		err = newInvalidError("a genesis of version 3 has no migration")
 	default:

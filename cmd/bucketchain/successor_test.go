@@ -3,57 +3,66 @@ package main
 import (
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"testing"
+
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/tools/wallet"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
-func TestSuccessorFromAnEarlierExportIsRefused(t *testing.T) {
+func TestSuccessorOfVersion3RepaysStakesAndKeepsWallets(t *testing.T) {
 	t.Chdir(t.TempDir())
-	sizeFlags := slices.Concat(smallSizeFlags, []string{"--producers", "1", "--hosts", "1"})
-	run := func(command string) { t.Helper(); runBinary(t, strings.Fields(command)...) }
-	for _, export := range []string{"earlier", "last"} {
-		network, manifest := startDevnet(t, "old", sizeFlags...)
-		waitForNumber(t, manifest.Nodes[1].APIURL, waitForNumber(t, manifest.Nodes[0].APIURL, 0))
-		network.terminate(t)
-		run("producer export --config old/producer-0/config.toml --dir " + export)
+	run := func(format string, arguments ...any) string {
+		t.Helper()
+		return runBinary(t, strings.Fields(fmt.Sprintf(format, arguments...))...)
 	}
-	requireRefusal(t, "--permanently", strings.Fields("checker record stop --config old/host-0/config.toml --dir public")...)
-	run("checker record stop --config old/host-0/config.toml --dir public --permanently")
-	if !strings.Contains(readFile(t, "public/host-0.stop.json"), "recent_headers") {
-		t.Error("the stop statement has no recent headers")
-	}
-	for name, flags := range map[string]string{"p": "--role producer", "h": "--role checker --checkers 40"} {
-		run(fmt.Sprintf("keys new --name %s --dir %[1]s --address 127.0.0.1:7400 %s", name, flags))
-		requireSuccess(t, os.Link(name+"/"+name+".identity.json", "public/"+name+".identity.json"))
-	}
-	run("dkg deal --keys p/keys.json --public public")
-	run("dkg finish --keys p/keys.json --public public")
+	first, manifest := startDevnet(t, "first", append(strings.Fields("--producers 1 --hosts 1 --epoch-duration 4s --bond-amount 5000 --unit INR --unit-decimals 2"), smallSizeFlags...)...)
+	send := "wallet send --test-account 0 --to-test-account 1 --amount 250 --state-dir phone --dir %s --receipt %[1]s.bin"
+	run(send, "first")
+	run("keys new --role checker --name home --checkers 1 --dir home")
+	run("stake bond --dir first --test-account 2 --node-dir home")
+	// The phone misses an epoch.
+	endpoint := client.NewEndpoint(manifest.Nodes[0].APIURL, nil)
+	status, err := endpoint.GetStatus(t.Context())
+	requireSuccess(t, err)
+	waitUntil(t, "a later epoch begins", func() bool {
+		latest, err := endpoint.GetStatus(t.Context())
+		return err == nil && latest.Epoch > status.Epoch+1
+	})
+	first.terminate(t)
 
-	const assemble = "genesis successor --name new --test-network --public public --predecessor old/genesis.json "
-	const verify = "genesis verify --genesis reverting/genesis.json --predecessor old/genesis.json"
-	requireRefusal(t, "a later block may be final", strings.Fields(assemble+"--state last --dir unused --predecessor-data old/producer-0/data")...)
-	run(assemble + "--state last --dir correct --predecessor-data old/producer-0/data --accept-revert-risk")
-	const verifyPeers = "genesis verify --genesis correct/genesis.json --predecessor old/genesis.json --accept-revert-risk --test-network --public public --peers "
-	run(verifyPeers + "correct/peers.toml")
-	requireRefusal(t, "--pinned has", strings.Fields(verifyPeers+"correct/peers.toml --pinned h")...)
-	requireSuccess(t, os.WriteFile("moved.toml", []byte(strings.Replace(readFile(t, "correct/peers.toml"), ":7400", ":7401", 1)), 0o600))
-	requireRefusal(t, "its identity file has", strings.Fields(verifyPeers+"moved.toml")...)
-	requireSuccess(t, os.WriteFile("pinned.toml", []byte("pinned = ['h']\n"+readFile(t, "correct/peers.toml")), 0o600))
-	requireRefusal(t, "pins the hosts", strings.Fields(verifyPeers+"pinned.toml")...)
-	run(verifyPeers + "pinned.toml --pinned h")
-	for _, flag := range []string{" --peers correct/peers.toml", " --pinned h"} {
-		requireRefusal(t, "--peers needs --public, and --pinned needs --peers", strings.Fields(verify+flag)...)
+	producerName, hostName := manifest.Nodes[0].Name, manifest.Nodes[1].Name
+	run("checker record stop --config first/%s/config.toml --dir statements --permanently", hostName)
+	run("producer export --config first/%s/config.toml --dir export", producerName)
+	const paths = "--set genesis_file=../genesis.json --set accounts_file=../accounts.bin --set peers_file=../peers.toml"
+	run("keys new --role producer --name p --dir second/p --address 127.0.0.1:1 %s", paths)
+	run("keys new --role checker --name h --checkers 40 --dir second/h --address 127.0.0.1:2 %s", paths)
+	requireSuccess(t, os.Mkdir("public", 0o755))
+	for _, name := range []string{"p", "h"} {
+		requireSuccess(t, os.Link(fmt.Sprintf("second/%s/%[1]s.identity.json", name), "public/"+name+".identity.json"))
 	}
-	run(assemble + "--state earlier --dir reverting --accept-revert-risk")
-	for _, command := range []string{assemble + "--state earlier --dir unused", verify} {
-		requireRefusal(t, "a later block may be final", strings.Fields(command)...)
-		for _, evidence := range []string{" --stop-statements public", " --predecessor-data old/host-0/data", " --predecessor-data old/producer-0/data"} {
-			requireRefusal(t, "reverts a final block", strings.Fields(command+evidence+" --accept-revert-risk")...)
-		}
+	run("dkg deal --keys second/p/keys.json --public public")
+	run("dkg finish --keys second/p/keys.json --public public")
+	evidence := " --predecessor first/genesis.json --stop-statements statements --accept-revert-risk --predecessor-data first/" + producerName + "/data"
+	run("genesis successor --name second --test-network --public public --dir second --state export%s", evidence)
+	run("genesis verify --genesis second/genesis.json --accounts-file second/accounts.bin%s", evidence)
+	requireSuccess(t, os.Link("second/genesis.json", "genesis.json"))
+	requireRefusal(t, "hands that file over", strings.Fields("genesis verify --genesis genesis.json"+evidence)...)
+
+	startDevnet(t, "second")
+	if output := run(send, "second"); !strings.Contains(output, "2.50 INR") {
+		t.Errorf("the successor lacks its predecessor's unit:\n%s", output)
 	}
-	audit := fmt.Sprintf("audit --genesis reverting/genesis.json --predecessor old/genesis.json --stop-statements public --endpoints http://127.0.0.1:%d", reserveConsecutivePorts(t, 1))
-	if report := startBinary(t, strings.Fields(audit)...).requireExit(t, 1); !strings.Contains(report, "reverts a final block") {
-		t.Errorf("the audit reports no revert:\n%s", report)
+	run("wallet verify first.bin --dir second --state-dir phone")
+	waitUntil(t, "the stake is repaid", func() bool {
+		var balance wallet.BalanceView
+		runJSON(t, &balance, strings.Fields("wallet balance --dir second --test-account 2")...)
+		return balance.Balance == protocol.TestAccountBalance
+	})
+	var stake wallet.StakeView
+	if runJSON(t, &stake, strings.Fields("stake status --dir second --test-account 2")...); len(stake.Bonds) > 0 || stake.Earnings.Earned > 0 {
+		t.Errorf("the owner has the bonds %+v and the earnings %+v, expected none", stake.Bonds, stake.Earnings)
 	}
+	run("audit --dir second%s", evidence)
 }

@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/internal/tools/succession"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -17,7 +21,7 @@ func newGenesisSuccessorCommand() *cobra.Command {
 		Long: `Assemble a genesis with a new chain ID and registry from the output of 'producer export' or 'gateway export'.
 
 Each parameter without a flag keeps the predecessor's value, whatever default is shown below.
-Only a min_fee of 0 becomes the default.`,
+Only a min_fee of 0 becomes the default. The successor of a chain of version 3 repays every stake.`,
 		Args: cobra.NoArgs,
 	}
 	builder := newGenesisBuilder(command)
@@ -25,7 +29,7 @@ Only a min_fee of 0 becomes the default.`,
 	builder.verify = func(file *protocol.Genesis) error {
 		return errors.Join(genesis.Verify(file), flags.verifySuccession(file, builder.outputDirectory))
 	}
-	builder.saveEvidence = flags.saveInvalidBlock
+	builder.saveEvidence = flags.saveEvidence
 	stateDirectory := command.Flags().String("state", "", "`directory` that 'producer export' or 'gateway export' wrote")
 	requireFlags(command, "predecessor", "state")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -33,22 +37,56 @@ Only a min_fee of 0 becomes the default.`,
 		if err != nil {
 			return err
 		}
-		if err := checkPredecessorVersion(predecessor); err != nil {
+		extended, err := genesis.ExtendChain(*stateDirectory, predecessor)
+		if err != nil {
 			return err
 		}
-		if builder.inputs.Parameters, err = overrideParameters(predecessor.GetLatestEpoch().Parameters, command.Flags()); err != nil {
+		last, _, err := genesis.OpenFinalState(*stateDirectory, extended)
+		if err != nil {
+			return err
+		}
+		builder.inputs.Predecessor = last
+		if err := inheritSettings(&builder.inputs, extended.GetEpoch(last.Header.Number+1), command.Flags()); err != nil {
 			return err
 		}
 		return builder.writeGenesis(func() (*genesis.Accounts, error) {
-			leaves, certificate, err := genesis.ReadFinalState(*stateDirectory, predecessor)
+			if predecessor.GetFirstEpochState() != nil {
+				if flags.handover, err = succession.ReadHandover(*stateDirectory, extended); err != nil {
+					return nil, err
+				}
+				if _, builder.inputs.InheritedBonds, err = flags.handover.Verify(predecessor, last); err != nil {
+					return nil, fmt.Errorf("the epochs in %s: %w", *stateDirectory, err)
+				}
+			}
+			leaves, _, err := genesis.ReadFinalState(*stateDirectory, extended)
 			if err != nil {
 				return nil, err
 			}
-			builder.inputs.Predecessor = certificate
 			return genesis.BuildAccounts(leaves)
 		})
 	}
 	return command
+}
+
+// inheritSettings gives inputs the value of epoch wherever no flag was given. Payout addresses and min_committee_size
+// depend on the members, and take their defaults.
+func inheritSettings(inputs *genesis.Inputs, epoch *protocol.Epoch, given *pflag.FlagSet) (err error) {
+	parameters := epoch.Parameters
+	if configuration := epoch.Configuration; configuration != nil {
+		parameters = configuration.Parameters
+		parameters.PipelineDepth = epoch.PipelineDepth
+		options := &inputs.Epochs
+		options.Duration = cmp.Or(options.Duration, time.Duration(configuration.EpochDurationMS)*time.Millisecond)
+		options.UnbondingEpochs, options.BondAmount = cmp.Or(options.UnbondingEpochs, configuration.UnbondingEpochs), cmp.Or(options.BondAmount, configuration.BondAmount)
+		if options.Unit.Name = cmp.Or(options.Unit.Name, configuration.Unit.Name); !given.Changed("unit-decimals") {
+			options.Unit.Decimals = configuration.Unit.Decimals
+		}
+		if !given.Changed("producer-share") {
+			inputs.Rewards.ProducerShare = &configuration.ProducerShare
+		}
+	}
+	inputs.Parameters, err = overrideParameters(parameters, given)
+	return err
 }
 
 // overrideParameters returns parameters with the value of each parameter flag that was given.
@@ -61,12 +99,4 @@ func overrideParameters(parameters protocol.Parameters, given *pflag.FlagSet) (_
 		}
 	})
 	return parameters, err
-}
-
-// checkPredecessorVersion refuses a successor that would leave the stakes in the treasury without their bonds.
-func checkPredecessorVersion(predecessor *protocol.Chain) error {
-	if predecessor.GetFirstEpochState() != nil {
-		return errors.New("the predecessor has protocol version 3, and this release cannot carry its stakes over to a successor")
-	}
-	return nil
 }

@@ -66,7 +66,7 @@ func TestOperatorWithoutTheAlarmVerifiesTheSuccessorOfAnInvalidBlock(t *testing.
 	f.storeFraudProof(first.Chain, invalid.Certificate, invalid.BuildFraudProof(0))
 	assembler := &successionFlags{output: NewOutput(command), predecessorPath: f.getPath("first.json"), dataDirectory: f.directory, acceptsRisk: true}
 	f.requireSuccess(assembler.verifySuccession(successor.Genesis, f.directory))
-	f.requireSuccess(assembler.saveInvalidBlock(successor.Genesis, f.directory))
+	f.requireSuccess(assembler.saveEvidence(successor.Genesis, f.directory))
 	f.requireOutput(verifyStatement(invalid))
 	f.requireFailure("pass --accept-revert-risk", verify())
 	f.requireFailure(revertMessage, verifyStatement(valid))

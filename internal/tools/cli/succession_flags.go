@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,8 @@ type successionFlags struct {
 	acceptsRisk                                        bool
 	// stored is the content of dataDirectory, once verifySuccession has read it.
 	stored node.StoredFinality
+	// handover is that of a predecessor of version 3. Unless it is set, verifySuccession reads it beside the genesis.
+	handover *succession.Handover
 }
 
 func addSuccessionFlags(command *cobra.Command, output *Output) *successionFlags {
@@ -45,7 +48,7 @@ func (f *successionFlags) verifySuccession(file *protocol.Genesis, genesisDirect
 	if err != nil {
 		return err
 	}
-	if err := checkPredecessorVersion(chain); err != nil {
+	if chain, err = f.verifyInheritance(file, chain, genesisDirectory); err != nil {
 		return err
 	}
 	evidence, err := f.loadEvidence(chain, genesisDirectory)
@@ -72,6 +75,32 @@ func (f *successionFlags) verifySuccession(file *protocol.Genesis, genesisDirect
 	}
 }
 
+// verifyInheritance checks that file repays exactly the predecessor's stakes, and returns that chain with its epochs.
+func (f *successionFlags) verifyInheritance(file *protocol.Genesis, predecessor *protocol.Chain, genesisDirectory string) (_ *protocol.Chain, err error) {
+	var expected protocol.Hash
+	if predecessor.GetFirstEpochState() != nil && file.Spec.Predecessor.ChainID == predecessor.ID {
+		path := filepath.Join(genesisDirectory, succession.HandoverFileName)
+		if f.handover == nil {
+			if f.handover, err = succession.LoadHandover(path); err != nil {
+				return nil, fmt.Errorf("%w; the assembler of a successor of protocol version 3 hands that file over with the genesis", err)
+			}
+		}
+		var last protocol.Certificate
+		if err := protocol.Decode(file.PredecessorCertificate, &last); err != nil {
+			return nil, err
+		}
+		var inherited *protocol.BondTable
+		if predecessor, inherited, err = f.handover.Verify(predecessor, &last); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		expected = inherited.Hash()
+	}
+	if hash := file.Spec.InheritedBondsHash; hash != expected && file.Spec.Predecessor.ChainID == predecessor.ID {
+		return nil, fmt.Errorf("the genesis does not repay the predecessor's stakes: inherited_bonds_hash is %s, expected %s", hash, expected)
+	}
+	return predecessor, nil
+}
+
 func (f *successionFlags) loadEvidence(predecessor *protocol.Chain, genesisDirectory string) (evidence succession.Evidence, err error) {
 	evidence.Chain = predecessor
 	if f.dataDirectory != "" {
@@ -92,8 +121,14 @@ func (f *successionFlags) loadEvidence(predecessor *protocol.Chain, genesisDirec
 	return evidence, err
 }
 
-// saveInvalidBlock passes the proof against the block that file reverts on to the operators whose nodes lack it.
-func (f *successionFlags) saveInvalidBlock(file *protocol.Genesis, genesisDirectory string) error {
+// saveEvidence passes the handover, and the proof against the block that file reverts, on to the other operators.
+func (f *successionFlags) saveEvidence(file *protocol.Genesis, genesisDirectory string) error {
+	if f.handover != nil {
+		f.output.PrintProgress("writing %s; hand it to every operator and wallet with the genesis", succession.HandoverFileName)
+		if err := f.handover.Save(genesisDirectory); err != nil {
+			return err
+		}
+	}
 	invalid := f.stored.Invalid
 	if invalid == nil || invalid.Certificate.Header.ParentHash != file.Spec.Predecessor.HeaderHash {
 		return nil

@@ -57,8 +57,8 @@ func resolveWalletPath(path, name, flagName string) (string, error) {
 // walletNetworkFlags pin a chain and locate the wallet's state.
 type walletNetworkFlags struct {
 	*networkFlags
-	genesisHash, stateDirectory string
-	predecessorPaths            []string
+	genesisHash, stateDirectory     string
+	predecessorPaths, handoverPaths []string
 }
 
 func addWalletNetworkFlags(command *cobra.Command) *walletNetworkFlags {
@@ -66,6 +66,7 @@ func addWalletNetworkFlags(command *cobra.Command) *walletNetworkFlags {
 	command.Flags().StringVar(&flags.genesisHash, "genesis-hash", "", "pinned genesis `hash`; without --dir or --genesis, the genesis is downloaded once")
 	command.Flags().StringVar(&flags.stateDirectory, "state-dir", "", "`directory` of nonces, payments and the latest verified block (default: wallet-state in --dir, or in the user's configuration directory)")
 	command.Flags().StringArrayVar(&flags.predecessorPaths, "predecessor-genesis", nil, "genesis `file` of an earlier chain that this wallet has never used; repeat it for several")
+	command.Flags().StringArrayVar(&flags.handoverPaths, "handover", nil, "`file` with an earlier chain's last epochs; repeat it for several (default: handover.json beside the genesis file)")
 	return flags
 }
 
@@ -112,7 +113,8 @@ func (f *walletNetworkFlags) buildConfig(isOffline bool) (config client.Config, 
 		}
 		config.Predecessors = append(config.Predecessors, loaded.Light())
 	}
-	return config, nil
+	config.PredecessorEpochs, err = loadPredecessorEpochs(genesisPath, f.handoverPaths)
+	return config, err
 }
 
 func (f *walletNetworkFlags) locateStateDirectory() (string, error) {
