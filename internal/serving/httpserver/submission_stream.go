@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/serving/service"
 )
 
 const (
@@ -32,19 +33,28 @@ func groupRefusals(results []api.TransactionResult) []api.Refusal {
 	return refusals
 }
 
+// reservingWriter counts the data of each write as response memory.
+type reservingWriter struct {
+	server  *Server
+	request *http.Request
+	writer  http.ResponseWriter
+}
+
+func (w reservingWriter) Write(data []byte) (int, error) {
+	release, err := w.server.reserveResponseMemory(w.request, len(data))
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+	return w.writer.Write(data)
+}
+
 // streamResults sends the refusals of list at once, and its other results as they become final. So a client resends a
 // refused transfer without delay, and needs no second request for the others.
 func (s *Server) streamResults(writer http.ResponseWriter, request *http.Request, timeout time.Duration, list *resultList) {
-	writeLine := func(value any) bool {
-		line, _ := json.Marshal(value) // the API's types always encode
-		release, err := s.reserveResponseMemory(request, len(line))
-		if err != nil {
-			return false
-		}
-		defer release()
-		_, err = writer.Write(append(line, '\n'))
-		return err == nil
-	}
+	// An encoder writes each line from a reused buffer.
+	encoder := json.NewEncoder(reservingWriter{s, request, writer})
+	writeLine := func(value any) bool { return encoder.Encode(value) == nil }
 	writer.Header().Set("Content-Type", contentTypeJSONLines)
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")
@@ -60,11 +70,17 @@ func (s *Server) streamResults(writer http.ResponseWriter, request *http.Request
 		}
 	}
 	for isLast := false; !isLast && controller.Flush() == nil; {
-		startTime := time.Now()
-		wait := min(deadline.Sub(startTime), progressInterval)
-		// A wait that ends early lacks a waiter or has reached max_blocks, or the server stops.
-		isLast = s.waitForResults(request, wait, lastNumber, list) || wait < progressInterval || time.Since(startTime) < wait
-		if isLast && timeout > 0 {
+		// One watch lasts until it has a result. A new one for each interval would cost most when the backlog is longest.
+		isComplete := s.watchResults(list, func(watch service.Watch, weight int64) {
+			for hasProgress := false; !isLast && !hasProgress; hasProgress = watch.HasProgress() {
+				startTime := time.Now()
+				wait := min(deadline.Sub(startTime), progressInterval)
+				s.waitWithinBlocks(request, wait, lastNumber, weight, watch.Done())
+				// A wait that ends early is complete, lacks a waiter or has reached max_blocks, or the server stops.
+				isLast = wait < progressInterval || time.Since(startTime) < wait
+			}
+		})
+		if isLast = isLast || isComplete; isLast && timeout > 0 {
 			s.refuseDropped(request, list)
 		}
 		line := api.TransactionList{Results: make([]api.TransactionResult, len(pending)), Certificates: list.Certificates}

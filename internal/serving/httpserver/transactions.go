@@ -101,11 +101,10 @@ func (s *Server) admitTransfers(request *http.Request) (list *resultList, err er
 		list = s.newResultList(len(body.Transactions))
 		transfers := make([]protocol.Transfer, 0, len(body.Transactions))
 		for index, data := range body.Transactions {
-			var transfer protocol.Transfer
-			if err := protocol.Decode(data, &transfer); err != nil {
+			transfers = append(transfers, protocol.Transfer{})
+			if err := protocol.Decode(data, &transfers[len(transfers)-1]); err != nil {
+				transfers = transfers[:len(transfers)-1]
 				list.Results[index] = api.TransactionResult{Status: api.StatusRefused, Error: api.NewError(api.CodeInvalidTransfer, "%v", err)}
-			} else {
-				transfers = append(transfers, transfer)
 			}
 		}
 		ids, errs, err := s.submissions.Submit(transfers)

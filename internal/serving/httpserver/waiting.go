@@ -108,6 +108,13 @@ func isConclusive(transaction service.Transaction, err error) bool {
 // waitForResults gives the pending results of list their receipts, and reports whether none stays pending.
 // The transfers are accepted, so a failed lookup or a lack of waiters is no failure.
 func (s *Server) waitForResults(request *http.Request, timeout time.Duration, lastNumber uint64, list *resultList) (isComplete bool) {
+	return s.watchResults(list, func(watch service.Watch, weight int64) {
+		s.waitWithinBlocks(request, timeout, lastNumber, weight, watch.Done())
+	})
+}
+
+// watchResults is waitForResults with the caller's wait. It costs a lookup and a registration for each pending result.
+func (s *Server) watchResults(list *resultList, wait func(watch service.Watch, weight int64)) (isComplete bool) {
 	ids, indexes := make([]protocol.Hash, 0, len(list.Results)), make([]int, 0, len(list.Results))
 	for index, result := range list.Results {
 		if result.Status == api.StatusPending {
@@ -122,7 +129,7 @@ func (s *Server) waitForResults(request *http.Request, timeout time.Duration, la
 			watch.SetResult(position, transaction)
 		}
 	}
-	s.waitWithinBlocks(request, timeout, lastNumber, int64(len(ids)+transfersPerWaiter-1)/transfersPerWaiter, watch.Done())
+	wait(watch, int64(len(ids)+transfersPerWaiter-1)/transfersPerWaiter)
 	isComplete = true
 	for position, transaction := range watch.Stop() {
 		if transaction.Proof == nil {

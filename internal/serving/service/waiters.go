@@ -14,6 +14,8 @@ type Watch interface {
 	Done() <-chan struct{}
 	// SetResult supplies the result of the transfer at index, from a block that preceded the watch.
 	SetResult(index int, transaction Transaction)
+	// HasProgress reports whether any transfer has a result, or none lacks one.
+	HasProgress() bool
 	// Stop ends the watch and returns a result for each transfer. A missing result is the zero value.
 	Stop() []Transaction
 }
@@ -120,6 +122,12 @@ func (w *watch) SetResult(index int, transaction Transaction) {
 	if w.waiters[index].unregister() && w.waiters[index].storeResult(func(int) Transaction { return transaction }, 0) {
 		close(w.done)
 	}
+}
+
+func (w *watch) HasProgress() bool {
+	w.registry.mutex.Lock()
+	defer w.registry.mutex.Unlock()
+	return w.pendingCount < max(len(w.waiters), 1)
 }
 
 func (w *watch) Stop() []Transaction {
