@@ -151,9 +151,7 @@ func linkSenders(entries []*Entry) []int32 {
 
 // readSenders returns the accounts of the entries' senders as of finalNumber or later, without holding the lock.
 func (p *Pool) readSenders(entries []*Entry) (accounts []trie.Slot, finalNumber uint64) {
-	p.mutex.RLock()
-	finalNumber = p.head.Number
-	p.mutex.RUnlock()
+	finalNumber = p.finalNumber.Load()
 	return p.accounts.GetAccounts(listSenders(entries)), finalNumber
 }
 

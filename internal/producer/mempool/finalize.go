@@ -66,24 +66,14 @@ func (p *Pool) Reload(head Head) {
 
 // reloadAccounts updates the queues of addresses, and then removes all unfunded sponsored, expired and timed-out transfers.
 func (p *Pool) reloadAccounts(addresses []protocol.Address) {
-	buffer := make([]*senderQueue, min(len(addresses), chunkSize))
-	for chunk := range slices.Chunk(addresses, chunkSize) {
-		p.mutex.RLock()
-		p.senders.findValues(buffer[:len(chunk)], func(i int) protocol.Address { return chunk[i] })
-		p.mutex.RUnlock()
-		queues := buffer[:0]
-		for i, address := range chunk {
-			if queue := buffer[i]; queue != nil {
-				chunk[len(queues)], queues = address, append(queues, queue)
-			}
-		}
-		accounts := p.accounts.GetAccounts(chunk[:len(queues)])
+	queues, accounts := p.readQueueAccounts(addresses)
+	for start := 0; start < len(queues); start += chunkSize {
 		p.mutex.Lock()
-		for i, queue := range queues {
+		for i := start; i < min(start+chunkSize, len(queues)); i++ {
 			if i%prefetchWidth == 0 {
 				p.prefetchReleases(queues[i:min(i+prefetchWidth, len(queues))], accounts[i:])
 			}
-			p.updateAccount(queue, accounts[i])
+			p.updateAccount(queues[i], accounts[i])
 		}
 		p.unlock()
 	}
@@ -97,11 +87,33 @@ func (p *Pool) reloadAccounts(addresses []protocol.Address) {
 	}
 }
 
+// readQueueAccounts returns the queues of those addresses that have one, with their accounts. It uses all cores, because
+// the next block's commit waits for Finalize. It overwrites addresses.
+func (p *Pool) readQueueAccounts(addresses []protocol.Address) ([]*senderQueue, []trie.Slot) {
+	queues := make([]*senderQueue, len(addresses))
+	p.mutex.RLock()
+	_ = parallel.RunChunks(len(addresses), hashChunkSize, func(start, end int) error {
+		p.senders.findValues(queues[start:end], func(i int) protocol.Address { return addresses[start+i] })
+		return nil
+	})
+	p.mutex.RUnlock()
+	count := 0
+	for i, queue := range queues {
+		if queue != nil {
+			queues[count], addresses[count], count = queue, addresses[i], count+1
+		}
+	}
+	return queues[:count], p.accounts.GetAccounts(addresses[:count])
+}
+
 // prefetchReleases starts to load what updateAccount reads for each queue and its element of accounts.
 // Each loop reads only what the loop before it has requested.
 func (p *Pool) prefetchReleases(queues []*senderQueue, accounts []trie.Slot) {
 	var buffer [prefetchWidth][]pooledEntry
 	released := buffer[:len(queues)]
+	for _, queue := range queues {
+		prefetch.Load(queue)
+	}
 	for i, queue := range queues {
 		if len(queue.entries) > 0 && accounts[i].Nonce > queue.account.Nonce {
 			released[i] = queue.entries[:min(accounts[i].Nonce-queue.account.Nonce, uint64(len(queue.entries)), chunkSize)]

@@ -58,6 +58,12 @@ type Pool struct {
 	// executableCount is that of the last unlock.
 	executableCount atomic.Int64
 	suggestedFee    atomic.Uint64
+	// finalNumber is head.Number at the last unlock.
+	finalNumber atomic.Uint64
+
+	// idMutex lets Get read byID without mutex. Changes to byID hold both. A request looks up hundreds of IDs, and
+	// under mutex each could wait for one chunk of a writer, and make the next chunk wait for the scheduler.
+	idMutex sync.Mutex
 
 	mutex     sync.RWMutex
 	head      Head
@@ -92,6 +98,7 @@ func New(config Config, accounts Accounts, head Head) *Pool {
 		sponsors:        map[protocol.Address]sponsorship{},
 		recipientCounts: make([]int32, 2<<bits.Len(uint(config.MaxTransferCount))),
 	}
+	p.finalNumber.Store(head.Number)
 	p.lowestLimit.Store(int64(config.MaxTransferCount))
 	p.SetBacklog(config.MaxTransferCount, 0)
 	return p
@@ -100,6 +107,7 @@ func New(config Config, accounts Accounts, head Head) *Pool {
 // unlock releases the exclusive lock.
 func (p *Pool) unlock() {
 	p.executableCount.Store(int64(p.byID.count - p.waitingCount))
+	p.finalNumber.Store(p.head.Number)
 	p.mutex.Unlock()
 }
 
@@ -108,8 +116,8 @@ func (p *Pool) GetExecutableCount() int { return int(p.executableCount.Load()) }
 
 // Get returns the pending transfer with the given ID, or nil.
 func (p *Pool) Get(id protocol.Hash) *Entry {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
+	p.idMutex.Lock()
+	defer p.idMutex.Unlock()
 	return p.byID.findValue(id)
 }
 

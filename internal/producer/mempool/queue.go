@@ -169,7 +169,9 @@ func (p *Pool) deleteQueue(queue *senderQueue) {
 }
 
 func (p *Pool) insertEntry(queue *senderQueue, entry *Entry, origin Origin) {
+	p.idMutex.Lock()
 	p.byID.addValue(entry)
+	p.idMutex.Unlock()
 	p.byShortID.addValue(entry)
 	p.reserveSponsoredFee(entry)
 	p.countByOrigin[origin]++
@@ -186,7 +188,9 @@ func (p *Pool) releaseEntry(entry *pooledEntry) {
 	p.markWaiting(entry)
 	p.waitingCount--
 	p.countByOrigin[entry.origin]--
+	p.idMutex.Lock()
 	p.byID.deleteValue(entry.Entry)
+	p.idMutex.Unlock()
 	p.byShortID.deleteValue(entry.Entry)
 	p.releaseSponsoredFee(entry.Entry)
 }
