@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -51,6 +52,23 @@ func TestLookUpsFindPendingTransfersOnly(t *testing.T) {
 	c.finalize(t, 1)
 	if c.pool.Get(pending.ID) != nil || c.pool.GetByShortIDs([]uint64{pending.ShortID})[0] != nil {
 		t.Fatal("a final transfer is still found")
+	}
+}
+
+func TestLookUpByIDDoesNotWaitForAWriter(t *testing.T) {
+	c, pending := newChain(NewConfig(100), 2), makeEntry(makeTransfer(0, 1, 0))
+	c.pool.Add([]*Entry{pending}, Local)
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
+	found := make(chan *Entry, 1)
+	go func() { found <- c.pool.Get(pending.ID) }()
+	select {
+	case entry := <-found:
+		if entry != pending {
+			t.Fatalf("found %v, expected the pending entry", entry)
+		}
+	case <-time.After(time.Minute):
+		t.Fatal("Get waits for the pool's lock")
 	}
 }
 

@@ -2,7 +2,10 @@ package httpserver
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -73,4 +76,20 @@ func TestWaitReportsADroppedTransfer(t *testing.T) {
 			t.Errorf("result is %+v, expected a refusal with the cause dropped", result)
 		}
 	}
+}
+
+func TestStreamWithoutProgressLooksUpEachTransferOnlyAtItsStartAndEnd(t *testing.T) {
+	f := newFixture(t, api.RoleProducer)
+	ids, _ := f.server.producer.SubmitTransfers([]protocol.Transfer{payment})
+	synctest.Test(t, func(t *testing.T) {
+		options := f.server.options
+		options.Metrics = nil
+		server, startTime := requireValue(New(options)), time.Now()
+		list := server.newResultList(1)
+		list.Results[0] = api.TransactionResult{ID: ids[0], Status: api.StatusPending}
+		server.streamResults(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/transactions", nil), 10*time.Second, list)
+		if elapsed := time.Since(startTime); len(f.lookups) != 2 || elapsed != 10*time.Second {
+			t.Errorf("the stream made %d lookups in %s, expected 2 in 10s", len(f.lookups), elapsed)
+		}
+	})
 }
