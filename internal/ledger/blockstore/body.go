@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 
+	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -46,19 +48,21 @@ func getBucketRange(descriptors []protocol.Descriptor, bucket int) (start, end u
 }
 
 func (b *Body) encode() []storage.Entry {
-	key := getBodyKey(&b.Header)
-	entries := []storage.Entry{newRecordEntry(key.encode(), b)}
+	// transfersPerWorker is the least work that is worth one goroutine.
+	const transfersPerWorker = 4096
+	key, entries := getBodyKey(&b.Header), make([]storage.Entry, 1+len(b.Descriptors))
+	entries[0] = newRecordEntry(key.encode(), b)
 	getTree := sync.OnceValue(func() *protocol.MerkleTree { return protocol.NewDescriptorTree(b.Descriptors) })
-	for index := range b.Descriptors {
+	parallel.Run(min(1+len(b.Transfers)/transfersPerWorker, runtime.GOMAXPROCS(0)), len(b.Descriptors), func(index int) {
 		if start, end := getBucketRange(b.Descriptors, index); start < end {
 			bucket := storedBucket{transfers: b.Transfers[start:end]}
 			if end-start >= minProofTransferCount {
 				bucket.descriptor = &protocol.DescriptorProof{Descriptor: b.Descriptors[index], Path: getTree().Path(index)}
 			}
-			entries = append(entries, storage.Entry{Key: key.encodeBucket(index), Value: bucket.encode()})
+			entries[1+index] = storage.Entry{Key: key.encodeBucket(index), Value: bucket.encode()}
 		}
-	}
-	return entries
+	})
+	return slices.DeleteFunc(entries, func(entry storage.Entry) bool { return entry.Key == nil })
 }
 
 // PutBody durably stores the body of a block that is not final. Its end indexes must not decrease and must end at

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +27,10 @@ const (
 	BodyFilePrefix  = "ordering.log.body-"
 	bodyFileVersion = 1
 	bodyHeaderSize  = 9
+	// listCountSize is the size of the count that starts a protocol.TransferList.
+	listCountSize = 4
+	// bodyChunkSize is the count of transfers in one write.
+	bodyChunkSize = 2048
 	// maxSpareFileCount bounds the files that are kept for reuse after a height with many rounds.
 	maxSpareFileCount = 4
 )
@@ -140,11 +145,33 @@ func decodeBodyFile(content []byte) (*bodyRecord, error) {
 	return record, nil
 }
 
-func (r *bodyRecord) encode() []byte {
-	encoded, _ := cbor.Marshal(r) // Encoding cannot fail.
-	content := slices.Concat(binary.BigEndian.AppendUint32([]byte{0, 0, 0, 0, bodyFileVersion}, uint32(len(encoded))), encoded)
-	binary.BigEndian.PutUint32(content, crc32.Checksum(content[4:], checksumTable))
-	return content
+// writeTo writes the record's file, and returns its size. The transfers pass through one buffer that stays in the
+// cache, because the vote waits for this write and a large block has 100 MB (journal/transfer-cost.md).
+func (r *bodyRecord) writeTo(file io.WriterAt) (size int, err error) {
+	// The transfers are the last field, a byte string that starts with their count.
+	const emptyListSize, byteStringHead = 1 + listCountSize, 0x5a
+	outline, _ := cbor.Marshal(&bodyRecord{Sequence: r.Sequence, Body: r.Body}) // Encoding cannot fail.
+	listSize := listCountSize
+	for index := range r.Transfers {
+		listSize += r.Transfers[index].Size()
+	}
+	outline = binary.BigEndian.AppendUint32(append(outline[:len(outline)-emptyListSize], byteStringHead), uint32(listSize))
+	prefix := binary.BigEndian.AppendUint32([]byte{0, 0, 0, 0, bodyFileVersion}, uint32(len(outline)+listSize))
+	prefix = binary.BigEndian.AppendUint32(append(prefix, outline...), uint32(len(r.Transfers)))
+	checksum := crc32.Checksum(prefix[crc32.Size:], checksumTable)
+	size = len(prefix)
+	var buffer []byte
+	for chunk := range slices.Chunk(r.Transfers, bodyChunkSize) {
+		buffer, _ = chunk.AppendBinary(buffer[:0])
+		data := buffer[listCountSize:]
+		if _, err := file.WriteAt(data, int64(size)); err != nil {
+			return 0, err
+		}
+		checksum, size = crc32.Update(checksum, checksumTable, data), size+len(data)
+	}
+	binary.BigEndian.PutUint32(prefix, checksum)
+	_, err = file.WriteAt(prefix, 0)
+	return size, err
 }
 
 func (l *BodyLog) isSpare(file *bodyFile) bool { return !file.isWriting && file.height < l.firstHeight }
@@ -178,25 +205,25 @@ func (l *BodyLog) putBody(body *blockstore.Body, onDurable func()) {
 
 // writeRecord runs outside the loop. It takes and returns bodyFile.size.
 func (l *BodyLog) writeRecord(name string, size int, record *bodyRecord) (int, error) {
-	content := record.encode()
-	if err := l.overwriteFile(name, size, content); err != nil {
+	recordSize, err := l.overwriteFile(name, size, record)
+	if err != nil {
 		return size, fmt.Errorf("writing %s: %w", name, err)
 	}
-	return max(size, len(content)), nil
+	return max(size, recordSize), nil
 }
 
-func (l *BodyLog) overwriteFile(name string, size int, content []byte) error {
+func (l *BodyLog) overwriteFile(name string, size int, record *bodyRecord) (recordSize int, err error) {
 	file, err := l.fileSystem.OpenFile(name, int64(size))
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if _, err = file.WriteAt(content, 0); err == nil {
+	if recordSize, err = record.writeTo(file); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil || size > 0 {
-		return err
+		return recordSize, err
 	}
-	return l.fileSystem.SyncDirectory()
+	return recordSize, l.fileSystem.SyncDirectory()
 }
 
 // Release runs once the outcome of every height below firstHeight is synced.
