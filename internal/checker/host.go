@@ -39,6 +39,9 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// repliesPerSecond limits the messages that one peer can make the host send. The burst is twice that.
 	repliesPerSecond = 64
+	// These give the delay of scheduleAdvance.
+	advanceDelayPerHost = 20 * time.Microsecond
+	maxAdvanceDelay     = 20 * time.Millisecond
 )
 
 // Host implements wire.Handler and service.Checker. Only the methods of service.Checker are safe for concurrent use.
@@ -69,11 +72,12 @@ type Host struct {
 	// storedInputs is set from New until Start.
 	storedInputs bucketstore.Inputs
 	// syncedHead is the head that the status reports, so that a power loss never lowers final_number.
-	syncedHead   *protocol.Certificate
-	nextPollTime time.Duration
-	poolStatus   poolStatus
-	fatalErr     error
-	snapshot     atomic.Pointer[statusSnapshot]
+	syncedHead         *protocol.Certificate
+	nextPollTime       time.Duration
+	poolStatus         poolStatus
+	isAdvanceScheduled bool
+	fatalErr           error
+	snapshot           atomic.Pointer[statusSnapshot]
 }
 
 // New opens the host's storage and returns a host that is recovering.
@@ -331,7 +335,18 @@ func (h *Host) handleRequest(sender wire.Peer, message wire.Message) {
 		h.recovery.HandleQuery(sender, message)
 	case *wire.RecoveryAnswer:
 		h.recovery.HandleAnswer(sender, message)
-		h.advance()
+		h.scheduleAdvance()
+	}
+}
+
+// scheduleAdvance counts the recovery answers of a short time together, because each count takes time in their number.
+func (h *Host) scheduleAdvance() {
+	if e := h.environment; !h.isAdvanceScheduled {
+		h.isAdvanceScheduled = true
+		e.Loop.After(min(time.Duration(len(e.NeighborHosts))*advanceDelayPerHost, maxAdvanceDelay), func() {
+			h.isAdvanceScheduled = false
+			h.advance()
+		})
 	}
 }
 
