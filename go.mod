@@ -23,6 +23,7 @@ require (
 	github.com/rs/cors v1.11.1
 	github.com/spf13/cobra v1.10.2
 	github.com/spf13/pflag v1.0.10
+	github.com/standard-webhooks/standard-webhooks/libraries v1.4.2
 	github.com/supranational/blst v0.3.17
 	golang.org/x/sync v0.25.0
 	golang.org/x/sys v0.50.0

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/sitarapay/bucketchain/client"
+)
+
+// reconciliation explains the closing balance: it is Opening + Sales + Unmatched + RefundsDue - Fees - Withdrawals.
+type reconciliation struct {
+	Opening     uint64 `json:"opening"`
+	Sales       uint64 `json:"sales"`
+	Unmatched   uint64 `json:"unmatched"`
+	RefundsDue  uint64 `json:"refunds_due"`
+	Fees        uint64 `json:"fees"`
+	Withdrawals uint64 `json:"withdrawals"`
+	Closing     uint64 `json:"closing"`
+	// RefundURIs are the arguments for 'bucketchain wallet refund'.
+	RefundURIs []string `json:"refund_uris"`
+	// Discrepancies are the orders whose stored payment is not the chain's, as while a webhook is on its way.
+	Discrepancies []string `json:"discrepancies"`
+}
+
+// reconcileOrders compares every order with a statement, which proves that it lacks no transfer.
+func (s *shop) reconcileOrders(request *http.Request) (any, error) {
+	statement, err := s.light.GetStatement(request.Context(), s.address, client.StatementOptions{})
+	if err != nil {
+		return nil, err
+	} else if !statement.IsComplete {
+		return nil, errors.New("the statement is not proved complete")
+	}
+	result := reconciliation{Opening: statement.OpeningBalance, Closing: statement.ClosingBalance, RefundURIs: []string{}, Discrepancies: []string{}}
+	receipts := make([]*client.Receipt, len(statement.Entries))
+	for index, entry := range statement.Entries {
+		receipts[index] = entry.Receipt
+		result.Unmatched, result.Withdrawals, result.Fees = result.Unmatched+entry.Credit, result.Withdrawals+entry.Debit, result.Fees+entry.PaidFee
+	}
+	keys, err := s.database.ListKeys(orderKeyPrefix)
+	if err != nil {
+		return nil, err
+	}
+	ledger := client.NewInvoiceLedger(receipts)
+	for _, key := range keys {
+		stored, err := s.loadOrder(key)
+		if err != nil {
+			return nil, err
+		}
+		invoice, err := client.ParseInvoice(stored.URI)
+		if err != nil {
+			return nil, err
+		}
+		result.addOrder(stored, invoice.Reference, ledger.MatchPayments(invoice))
+	}
+	return result, nil
+}
+
+func (r *reconciliation) addOrder(stored order, reference string, payments []client.InvoicePayment) {
+	isConsistent, earlierRefundsDue := stored.PaidBy == nil, r.RefundsDue
+	for _, payment := range payments {
+		amount := payment.Receipt.Proof.Transfer.Amount
+		if r.Unmatched -= amount; payment.Outcome == client.OutcomePaid {
+			isConsistent = stored.PaidBy != nil && *stored.PaidBy == payment.Receipt.ID
+		}
+		switch {
+		case payment.Refund != nil:
+			r.Withdrawals -= amount
+		case payment.Outcome == client.OutcomePaid:
+			r.Sales += amount
+		default:
+			r.RefundsDue += amount
+		}
+	}
+	if r.RefundsDue > earlierRefundsDue {
+		r.RefundURIs = append(r.RefundURIs, stored.URI)
+	}
+	if !isConsistent {
+		r.Discrepancies = append(r.Discrepancies, reference)
+	}
+}
