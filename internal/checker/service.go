@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/internal/consensus/notices"
 	"github.com/sitarapay/bucketchain/internal/monitoring/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -90,10 +89,6 @@ func (h *Host) SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudErro
 
 // SubmitNotices implements service.Node.
 func (h *Host) SubmitNotices(submitted []protocol.Notice) error {
-	if !h.notices.ChangesMembers {
-		return notices.ErrFixedMembers
-	}
-
 	return h.notices.SubmitNotices(submitted)
 }
 

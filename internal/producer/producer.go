@@ -207,7 +207,7 @@ func (p *Producer) createProposer() (err error) {
 		OnCertificate: p.handleOwnCertificate, OnVoid: p.tracker.AcceptVoid,
 	})
 	p.notices = notices.New(notices.Options{Environment: node, Records: options.Records})
-	p.updates = updates.New(updates.Options{Environment: node, Epochs: p.epochs, Notices: p.notices, Ledger: p.Ledger, IsAbsent: func(wire.Peer) bool { return false }})
+	p.updates = updates.New(updates.Options{Environment: node, Epochs: p.epochs, Notices: p.notices, Ledger: p.Ledger, IsAbsent: p.isAbsent})
 	p.announcer = newAnnouncer(node, p.certifier)
 	void, err := p.Ledger.Store.GetVoid()
 	if err != nil {
@@ -322,10 +322,6 @@ func (p *Producer) SubmitFraudProof(proof *protocol.FraudProof) (*protocol.Fraud
 
 // SubmitNotices implements service.Node.
 func (p *Producer) SubmitNotices(submitted []protocol.Notice) error {
-	if !p.notices.ChangesMembers {
-		return notices.ErrFixedMembers
-	}
-
 	return p.notices.SubmitNotices(submitted)
 }
 

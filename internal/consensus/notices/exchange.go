@@ -44,8 +44,6 @@ const (
 type Options struct {
 	*environment.Environment
 	Records *records.Store
-	// ChangesMembers enables evidence. It stays off on nodes until they follow a changed pool.
-	ChangesMembers bool
 }
 
 // Exchange holds one node's notices. Its methods run on the loop, unless stated. Before version 3, it does nothing.
@@ -88,9 +86,7 @@ func (e *Exchange) Tick() {
 		}
 		return
 	}
-	if e.ChangesMembers {
-		e.accuser.tick()
-	}
+	e.accuser.tick()
 	now, gracePeriod := e.Loop.Elapsed(), getGracePeriod(current)
 	if current != e.offered && now >= e.nextOfferTime {
 		e.offered, e.nextOfferTime, e.nextRepairTime = current, now+min(gracePeriod/offerDivisor, maxOfferInterval), now+gracePeriod/repairCount

@@ -82,7 +82,7 @@ func (c *cluster) startNode(peer wire.Peer, database *storage.MemoryDatabase) {
 	store, err := records.Open(database, c.First.Chain, records.NewDefaultRetention())
 	c.requireSuccess(err)
 	node, endpoint := &testNode{loop: c.scheduler.NewLoop(), database: database}, c.network.NewEndpoint(peer)
-	node.Exchange = New(Options{ChangesMembers: true, Records: store, Environment: environment.New(node.loop, environment.Options{
+	node.Exchange = New(Options{Records: store, Environment: environment.New(node.loop, environment.Options{
 		Chain: store.Epochs.Chain, Self: peer, Network: endpoint, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(uint64(peer), 0)), Fail: c.requireSuccess,
 	})})
 	endpoint.Attach(node.loop, node)

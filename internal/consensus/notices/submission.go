@@ -8,9 +8,6 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// ErrFixedMembers refuses a notice on a node that cannot follow a changed pool.
-var ErrFixedMembers = api.NewError(api.CodeInvalidNotice, "this release cannot change the pool")
-
 // SubmitNotices syncs a client's notices up to the first invalid one. It blocks, and is safe for concurrent use.
 // A refusal is an *api.Error.
 func (e *Exchange) SubmitNotices(notices []protocol.Notice) error {

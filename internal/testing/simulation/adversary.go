@@ -108,13 +108,13 @@ func (a *adversary) sendOffer(o *offer) {
 	}
 	if o.sendCount > 1 && a.chain.GetGenesisEpoch().MaxDraws > 1 {
 		o.nextDraw = o.nextDraw%(a.chain.GetGenesisEpoch().MaxDraws-1) + 1
-		for bucket := range a.chain.GetGenesisEpoch().BucketCount {
+		for bucket := range a.observer.getEpoch(o.block).BucketCount {
 			if _, hasQuorum := a.observer.findQuorumDraw(o.block, set.Hash(), bucket); !hasQuorum {
 				request.ListSet, request.Committees = set, append(request.Committees, wire.Committee{Draw: o.nextDraw, Bucket: bucket})
 			}
 		}
 	}
-	receivers := slices.DeleteFunc(positions.ListHosts(a.chain), func(host wire.Peer) bool {
+	receivers := slices.DeleteFunc(a.listHosts(), func(host wire.Peer) bool {
 		return a.IsHostDishonest[positions.GetHostIndex(a.chain, host)] || !a.isVisible(o, host)
 	})
 	p.Send(o.newMessage(set), receivers...)

@@ -11,7 +11,6 @@ import (
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
 	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
-	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -50,7 +49,7 @@ func (a *adversary) addPosition(parent *block, void *protocol.VoidCertificate) {
 		}
 	}
 	a.positions = append(a.positions, next)
-	receivers := slices.DeleteFunc(positions.ListHosts(a.chain), a.isRewound)
+	receivers := slices.DeleteFunc(a.listHosts(), a.isRewound)
 	delay := a.chain.GetGenesisEpoch().BlockInterval()
 	if a.isDrawingAttacks() {
 		receivers = filterPeers(receivers, a.drawPeerSet(choose(a.random, 0, 0.5, 1, 1, 1)))
@@ -219,7 +218,7 @@ func (a *adversary) seal(target *position, named *protocol.Certificate, skipCoun
 	for _, entry := range slices.Concat(forgery.EditSelection(a.chain, a.newEntries(listed), a.newEntries(a.selectPending(target, listed)))) {
 		input.Transfers, input.IDs = append(input.Transfers, entry.Transfer), append(input.IDs, entry.ID)
 	}
-	input.Epoch, input.Number, input.EndIndexes = a.chain.GetEpoch(number), number, state.CutBuckets(len(input.Transfers), int(a.chain.GetGenesisEpoch().BucketCount))
+	input.Epoch, input.Number, input.EndIndexes = a.chain.GetEpoch(number), number, state.CutBuckets(len(input.Transfers), int(a.chain.GetEpoch(number).BucketCount))
 	execution, err := forgery.ExecuteBlock(input)
 	assertSuccess(err)
 	timestampMS := max(uint64(a.scheduler.Now().UnixMilli()), parent.TimestampMS) + uint64(target.sealCount)

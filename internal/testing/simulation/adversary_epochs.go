@@ -5,7 +5,6 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
@@ -27,18 +26,57 @@ func (a *adversary) proposeUpdate() {
 	if o.getFinalNumber() < epoch.FirstNumber || timestamp.Before(epochs.GetDueTime(epoch)) {
 		return
 	}
-	noBonds := protocol.NewBitmap(len(table.Bonds))
 	update := &protocol.Update{
 		FirstNumber: o.getFinalNumber() + 2*epoch.Configuration.GetLead() - a.random.Uint64N(4), TimestampMS: uint64(timestamp.UnixMilli()), Snapshot: *head.certificates[0],
-		Deposits: o.listDeposits()[table.DepositCount:], Exiting: noBonds, Alive: noBonds, Guilty: noBonds, Suspected: noBonds,
+		Deposits: o.listDeposits()[table.DepositCount:],
 	}
+	a.applyNotices(update, table)
 	update.Multiproof = trie.BuildMultiproof(head.accounts.ListLeaves(), protocol.ListUpdateKeys(a.chain.ID, update.Deposits))
-	receivers := positions.ListHosts(a.chain)
+	receivers := a.listHosts()
 	if a.isAttacking() {
 		receivers = filterPeers(receivers, a.drawPeerSet(choose(a.random, 0.3, 0.6, 1)))
 	}
 	a.records = append(a.records, &o.observeUpdate(update).Record)
 	a.choosePort().Send(&wire.UpdateProposal{Update: *update}, receivers...)
+}
+
+// applyNotices sets the bitmaps of update from the notices that hosts have sent. An attacker sometimes suspects every
+// active bond, or claims an exit that no owner has signed.
+func (a *adversary) applyNotices(update *protocol.Update, table *protocol.BondTable) {
+	for _, bitmap := range []*protocol.Bitmap{&update.Exiting, &update.Alive, &update.Guilty, &update.Suspected} {
+		*bitmap = protocol.NewBitmap(len(table.Bonds))
+	}
+	bitmaps := map[protocol.NoticeKind]protocol.Bitmap{
+		protocol.NoticeExit: update.Exiting, protocol.NoticeHeartbeat: update.Alive, protocol.NoticeDoubleVote: update.Guilty, protocol.NoticeInvalidVote: update.Guilty,
+	}
+	for _, notice := range a.observer.notices {
+		bonds, _ := protocol.VerifyNotice(a.chain, table, notice) // An applied notice changes no bond.
+		for _, bond := range bonds {
+			bitmaps[notice.Kind].Set(bond)
+		}
+	}
+	if !a.isAttacking() || a.JoinerCount == 0 {
+		return
+	}
+	if victim := a.random.IntN(len(table.Bonds)); a.drawChance(0.1) && table.Bonds[victim].CanExit() {
+		update.Exiting.Set(uint32(victim))
+	}
+	if a.drawChance(0.2) {
+		for index := range table.Bonds {
+			if table.Bonds[index].CanBeSuspected() {
+				update.Suspected.Set(uint32(index))
+			}
+		}
+	}
+}
+
+// observeNotices keeps each distinct notice.
+func (o *observer) observeNotices(notices []protocol.Notice) {
+	for index := range notices {
+		if key := string(protocol.Encode(&notices[index])); !o.isNoticeKnown[key] {
+			o.isNoticeKnown[key], o.notices = true, append(o.notices, &notices[index])
+		}
+	}
 }
 
 // listDeposits returns the executed deposits of the final blocks.

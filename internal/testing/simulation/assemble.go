@@ -4,14 +4,19 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // This file builds every proof that the honest signatures and the dishonest keys allow. The production verifier
 // decides whether the result counts, so a verifier that accepts too much breaks a promise.
 
-func (o *observer) getSigners(message []byte) protocol.Bitmap {
+// getSigners returns the pool indexes in epoch of the keys that have signed message.
+func (o *observer) getSigners(epoch *protocol.Epoch, message []byte) protocol.Bitmap {
+	return selectPool(epoch, o.getSigningKeys(message))
+}
+
+func (o *observer) getSigningKeys(message []byte) protocol.Bitmap {
 	if signers, exists := o.signers[string(message)]; exists {
 		return signers
 	}
@@ -29,8 +34,8 @@ func countMembers(committee []uint32, set protocol.Bitmap) (count int) {
 
 // isCaptured reports whether dishonest checkers alone are a quorum of committee. Simulated committees are so small
 // that this is common. The promises assume that it does not happen, so it is never used to sign an invalid block.
-func (o *observer) isCaptured(committee []uint32) bool {
-	return countMembers(committee, o.dishonestCheckers) >= protocol.Quorum(len(committee))
+func (o *observer) isCaptured(b *block, committee []uint32) bool {
+	return countMembers(committee, selectPool(o.getEpoch(b), o.dishonestCheckers)) >= protocol.Quorum(len(committee))
 }
 
 func (o *observer) buildVoteMessage(b *block, setHash protocol.Hash, draw uint32) []byte {
@@ -40,8 +45,8 @@ func (o *observer) buildVoteMessage(b *block, setHash protocol.Hash, draw uint32
 // findQuorumDraw returns the first draw in which an honest checker completes a quorum of the bucket's committee.
 func (o *observer) findQuorumDraw(b *block, setHash protocol.Hash, bucket uint32) (draw uint32, exists bool) {
 	for draw := range b.votedDrawCount {
-		signers, committee := o.getSigners(o.buildVoteMessage(b, setHash, draw)), o.getCommittees(b).Draw(draw).Committee(bucket)
-		if count := countMembers(committee, signers); count >= protocol.Quorum(len(committee)) && count > countMembers(committee, o.dishonestCheckers) {
+		signers, committee := o.getSigners(o.getEpoch(b), o.buildVoteMessage(b, setHash, draw)), o.getCommittees(b).Draw(draw).Committee(bucket)
+		if count := countMembers(committee, signers); count >= protocol.Quorum(len(committee)) && count > countMembers(committee, selectPool(o.getEpoch(b), o.dishonestCheckers)) {
 			return draw, true
 		}
 	}
@@ -50,11 +55,11 @@ func (o *observer) findQuorumDraw(b *block, setHash protocol.Hash, bucket uint32
 
 // assembleCertificate returns a certificate of b over set that the production verifier accepts, or nil.
 func (o *observer) assembleCertificate(b *block, set protocol.ListSet) *protocol.Certificate {
-	setHash := set.Hash()
+	epoch, setHash := o.getEpoch(b), set.Hash()
 	message := o.buildVoteMessage(b, setHash, 0)
-	certificate := &protocol.Certificate{Header: b.sealed.Header, Seal: b.sealed.Seal, ListSet: set, Signers: o.getSigners(message)}
+	certificate := &protocol.Certificate{Header: b.sealed.Header, Seal: b.sealed.Seal, ListSet: set, Signers: o.getSigners(epoch, message)}
 	groups := []protocol.SignerGroup{{Message: message, Checkers: certificate.Signers.Indexes()}}
-	for bucket := range o.chain.GetGenesisEpoch().BucketCount {
+	for bucket := range epoch.BucketCount {
 		draw, exists := o.findQuorumDraw(b, setHash, bucket)
 		if !exists {
 			return nil
@@ -65,30 +70,38 @@ func (o *observer) assembleCertificate(b *block, set protocol.ListSet) *protocol
 		group, committee := protocol.SignerGroup{Message: o.buildVoteMessage(b, setHash, draw)}, o.getCommittees(b).Draw(draw).Committee(bucket)
 		backup := protocol.Backup{Bucket: bucket, Draw: draw, Signers: protocol.NewBitmap(len(committee))}
 		for position, checker := range committee {
-			if o.getSigners(group.Message).Has(checker) {
+			if o.getSigners(epoch, group.Message).Has(checker) {
 				backup.Signers.Set(uint32(position))
 				group.Checkers = append(group.Checkers, checker)
 			}
 		}
 		certificate.Backups, groups = append(certificate.Backups, backup), append(groups, group)
 	}
-	if certificate.Signature = encodeScalar(o.scheme.signGroups(groups...)); o.chain.VerifyCertificate(certificate) != nil {
+	if certificate.Signature = signInEpoch(epoch, groups...); o.chain.VerifyCertificate(certificate) != nil {
 		return nil
 	}
 	return certificate
 }
 
 // assembleQuorumSignature returns a signature of message that the production verifier accepts, or nil.
-func (o *observer) assembleQuorumSignature(message []byte) *protocol.QuorumSignature {
-	signers := o.getSigners(message)
-	quorum := &protocol.QuorumSignature{Signers: signers, Signature: encodeScalar(o.scheme.signGroups(protocol.SignerGroup{Message: message, Checkers: signers.Indexes()}))}
-	if o.chain.GetGenesisEpoch().VerifyQuorumSignature(message, quorum) != nil {
+func (o *observer) assembleQuorumSignature(epoch *protocol.Epoch, message []byte) *protocol.QuorumSignature {
+	signers := o.getSigners(epoch, message)
+	quorum := &protocol.QuorumSignature{Signers: signers, Signature: signInEpoch(epoch, protocol.SignerGroup{Message: message, Checkers: signers.Indexes()})}
+	if epoch.VerifyQuorumSignature(message, quorum) != nil {
 		return nil
 	}
 	return quorum
 }
 
-func (o *observer) observeVote(host *node, b *block, setHash protocol.Hash, draw uint32, checkers []uint32) {
+func (o *observer) observeVote(host *node, b *block, setHash protocol.Hash, draw uint32, keyIndexes []uint32) {
+	keys := protocol.NewBitmap(len(o.scheme.checkerKeys))
+	for _, index := range keyIndexes {
+		keys.Set(index)
+	}
+	checkers := selectPool(o.getEpoch(b), keys).Indexes()
+	if len(checkers) < len(keyIndexes) {
+		o.reportViolation(PromiseEpochs, "%s votes at height %d with a key outside the pool of epoch %d", host.name, b.getHeader().Height, o.getEpoch(b).Index)
+	}
 	o.checkSingleVote(host, b)
 	o.checkVotedBuckets(host, b, draw, checkers)
 	o.checkVotedAnnouncement(host, b)
@@ -99,6 +112,9 @@ func (o *observer) observeVote(host *node, b *block, setHash protocol.Hash, draw
 	}
 	if p := host.process; p != nil && !p.hasVoted {
 		p.hasVoted = true
+		o.countIf(o.getJoinerIndex(host.peer) >= 0, counterJoinerVote)
+		o.countIf(o.getJoinerIndex(host.peer) >= 0 && host.startCount > 1, counterJoinerVoteAfterCrash)
+		o.countIf(host.hasLostDisk && !o.chain.GetEpoch(host.startNumber).HasGenesisPool(), counterVoteAfterSkippedPool)
 		o.countIf(host.startCount > 1, counterVoteAfterRestart)
 		o.countIf(host.hasLostDisk, counterVoteAfterEmptyDisk)
 		o.countIf(host.startCount > 1 && o.overlay.IsLeaf(host.peer), counterLeafVoteAfterRestart)
@@ -147,7 +163,7 @@ func (o *observer) observeVoidVote(host *node, b *block) {
 	if void := o.voids[header.Height]; void != nil && void.HeaderHash == b.hash {
 		return
 	}
-	quorum := o.assembleQuorumSignature(o.chain.BuildVoidMessage(header.Height, b.hash, header.ParentHash))
+	quorum := o.assembleQuorumSignature(o.getEpoch(b), o.chain.BuildVoidMessage(header.Height, b.hash, header.ParentHash))
 	if quorum == nil {
 		return
 	}
@@ -176,7 +192,7 @@ func (o *observer) observeAcknowledgement(hash protocol.Hash) {
 		}
 	}
 	if l.certified == nil {
-		if quorum := o.assembleQuorumSignature(o.chain.BuildAcknowledgementMessage(hash)); quorum != nil {
+		if quorum := o.assembleQuorumSignature(o.chain.GetListEpoch(l.proposal.Slot), o.chain.BuildAcknowledgementMessage(hash)); quorum != nil {
 			o.checkSingleList(l)
 			l.certified = &protocol.CertifiedList{Proposal: *l.proposal, Quorum: *quorum}
 			o.certifiedLists = append(o.certifiedLists, l)
@@ -195,10 +211,10 @@ func (o *observer) observeConfirmation(host *node, fields []byte) {
 	l.confirmers |= 1 << host.peer
 	o.checkListEpoch(l, anchor+protocol.ListDeadlineOffset)
 	o.checkConfirmationWithoutRecord(host, l)
-	if (!l.isBinding || anchor < l.anchor) && o.assembleQuorumSignature(o.chain.BuildConfirmationMessage(l.hash, anchor)) != nil {
+	if (!l.isBinding || anchor < l.anchor) && o.assembleQuorumSignature(o.chain.GetListEpoch(l.proposal.Slot), o.chain.BuildConfirmationMessage(l.hash, anchor)) != nil {
 		o.writeTrace("inclusion list: slot %d, anchor %d, hash %.6s", l.proposal.Slot, anchor, l.hash)
 		o.count(counterInclusionList)
-		o.countIf(o.overlay.IsLeaf(byzantine.GetCheckerPeer(o.chain, l.proposal.Author)), counterLeafList)
+		o.countIf(o.overlay.IsLeaf(o.findAuthor(l.proposal.Slot, l.proposal.Author)), counterLeafList)
 		l.isBinding, l.anchor = true, anchor
 		o.checkInclusion(l)
 	}
@@ -207,4 +223,8 @@ func (o *observer) observeConfirmation(host *node, fields []byte) {
 // hasSameSlot reports whether the two proposals have one author and slot.
 func (l *list) hasSameSlot(other *list) bool {
 	return l.proposal.Slot == other.proposal.Slot && l.proposal.Author == other.proposal.Author
+}
+
+func (s *simulation) findAuthor(slot uint64, author uint32) wire.Peer {
+	return s.directory.GetListEpoch(slot).FindCheckerPeer(author)
 }

@@ -23,7 +23,7 @@ func startDishonestHosts(s *simulation) *dishonestHosts {
 	d := &dishonestHosts{simulation: s}
 	for host, isDishonest := range s.IsHostDishonest {
 		if isDishonest {
-			signer := &byzantine.Signer{Chain: s.chain, Self: positions.GetHostPeer(s.chain, host), CheckerKeys: d}
+			signer := &byzantine.Signer{Chain: s.chain, Self: positions.GetHostPeer(s.chain, host), CheckerKeys: d, Directory: s.directory}
 			signer.Network = s.attachPort(signer.Self, messageHandler(func(sender wire.Peer, message wire.Message) { d.handleMessage(signer, sender, message) }))
 			d.signers = append(d.signers, signer)
 		}
@@ -78,13 +78,13 @@ func (d *dishonestHosts) handleMessage(signer *byzantine.Signer, sender wire.Pee
 	case *wire.RecoveryQuery:
 		signer.Network.Send(d.forgeAnswer(m.Nonce), sender)
 	case *wire.SurveyQuery:
-		answer, checkers := d.forgeAnswer(0), d.chain.GetGenesisEpoch().AppendCheckers(nil, positions.GetHostIndex(d.chain, signer.Self))
-		signature := d.Sign(d.chain.BuildSurveyMessage(m.Root, survey.HashClaims(answer, m.SharedLists)), checkers)
+		answer := d.forgeAnswer(0)
+		signature := signer.SignInEpoch(d.chain.GetEpoch(m.PoolNumber), d.chain.BuildSurveyMessage(m.Root, survey.HashClaims(answer, m.SharedLists)))
 		signer.Network.Send(&wire.SurveyAnswer{RoundID: m.RoundID, Answer: *answer, Signature: signature}, sender)
 	case *wire.UpdateProposal:
 		if state := d.observer.observeUpdate(&m.Update); state != nil {
-			hash, checkers := state.Record.Hash(), d.chain.GetGenesisEpoch().AppendCheckers(nil, positions.GetHostIndex(d.chain, signer.Self))
-			signer.Network.Send(&wire.UpdateSignature{EpochHash: hash, Signature: d.Sign(protocol.BuildApprovalMessage(d.chain.ID, hash), checkers)}, sender)
+			hash := state.Record.Hash()
+			signer.Network.Send(&wire.UpdateSignature{EpochHash: hash, Signature: signer.SignInEpoch(d.chain.GetLatestEpoch(), protocol.BuildApprovalMessage(d.chain.ID, hash))}, sender)
 		}
 	case *wire.EpochStateRequest:
 		signer.Network.Send(&wire.EpochStatePart{Index: m.Index, Offset: m.Offset, Size: 1, Data: []byte{0}}, sender)
@@ -100,9 +100,12 @@ func (d *dishonestHosts) handleMessage(signer *byzantine.Signer, sender wire.Pee
 // sendVote signs any block, but no invalid one with a captured committee.
 func (d *dishonestHosts) sendVote(signer *byzantine.Signer, producer wire.Peer, b *block, set protocol.ListSet, target wire.Committee) {
 	o := d.observer
+	if o.getEpoch(b) != d.chain.GetEpoch(b.getHeader().Number) { // The signer would use the pool of the false number.
+		return
+	}
 	var capturedBuckets []uint32
-	for bucket := range d.chain.GetGenesisEpoch().BucketCount {
-		if o.findFault(b) != nil && o.isCaptured(o.getCommittees(b).Draw(target.Draw).Committee(bucket)) {
+	for bucket := range o.getEpoch(b).BucketCount {
+		if o.findFault(b) != nil && o.isCaptured(b, o.getCommittees(b).Draw(target.Draw).Committee(bucket)) {
 			capturedBuckets = append(capturedBuckets, bucket)
 		}
 	}
@@ -120,13 +123,13 @@ func (d *dishonestHosts) proposeLists() {
 	}
 	d.nextSlot = slot + 1
 	for _, author := range d.chain.SampleAuthors(slot) {
-		signer := d.findSigner(author)
+		signer := d.findSigner(slot, author)
 		if signer == nil || d.drawChance(0.5) {
 			continue
 		}
 		for _, delay := range []time.Duration{0, d.scheduler.DrawDuration(0, choose(d.random, 0, 2*d.chain.GetGenesisEpoch().BlockInterval()))} {
 			proposal := signer.NewListProposal(slot, author, d.workload.drawTransfer())
-			receivers := filterPeers(positions.ListHosts(d.chain), d.drawPeerSet(choose(d.random, 0.6, 1)))
+			receivers := filterPeers(d.listHosts(), d.drawPeerSet(choose(d.random, 0.6, 1)))
 			d.scheduler.After(delay, func() { signer.Network.Send(proposal, receivers...) })
 		}
 	}
@@ -135,27 +138,27 @@ func (d *dishonestHosts) proposeLists() {
 // handleCertifiedList shows a certified list to some hosts only, or late, to split the confirmations at the cutoff.
 // A dishonest author also requests confirmations at any time, for anchors that have passed or are not final.
 func (d *dishonestHosts) handleCertifiedList(l *list) {
-	if len(d.signers) == 0 || !d.observer.dishonestCheckers.Has(l.proposal.Author) && d.drawChance(0.7) {
+	if len(d.signers) == 0 || d.findSigner(l.proposal.Slot, l.proposal.Author) == nil && d.drawChance(0.7) {
 		return
 	}
-	if author := d.findSigner(l.proposal.Author); author != nil && d.chain.GetGenesisEpoch().GetVersion() > 1 && (d.script != nil || d.drawChance(0.5)) {
+	if author := d.findSigner(l.proposal.Slot, l.proposal.Author); author != nil && d.chain.GetGenesisEpoch().GetVersion() > 1 && (d.script != nil || d.drawChance(0.5)) {
 		d.staggerFirstAnchors(author, l)
 		return
 	}
 	for range 1 + d.random.IntN(2) {
-		receivers := filterPeers(positions.ListHosts(d.chain), d.drawPeerSet(choose(d.random, 0.3, 0.6, 1)))
+		receivers := filterPeers(d.listHosts(), d.drawPeerSet(choose(d.random, 0.3, 0.6, 1)))
 		d.scheduler.After(d.scheduler.DrawDuration(0, choose(d.random, 0, 4*d.chain.GetGenesisEpoch().BlockInterval())), func() {
 			d.signers[0].Network.Send(&wire.CertifiedList{List: *l.certified}, receivers...)
 		})
 	}
-	author := d.findSigner(l.proposal.Author)
+	author := d.findSigner(l.proposal.Slot, l.proposal.Author)
 	for count := 0; author != nil && count < 4; count++ {
 		d.scheduler.After(d.chain.GetGenesisEpoch().GetDueDelay()+d.scheduler.DrawDuration(0, choose[time.Duration](d.random, 1, 5)*d.chain.GetGenesisEpoch().BlockInterval()), func() {
 			anchor := max(d.observer.getFinalNumber()+choose[uint64](d.random, 0, 1, 2, 3, 4, 10), l.proposal.Slot+4) - 4
 			if d.chain.CheckAnchor(l.proposal.Slot, anchor) != nil {
 				anchor = l.proposal.Slot
 			}
-			author.Network.Send(&wire.ConfirmationRequest{ProposalHash: l.hash, Anchor: anchor}, positions.ListHosts(d.chain)...)
+			author.Network.Send(&wire.ConfirmationRequest{ProposalHash: l.hash, Anchor: anchor}, d.listHosts()...)
 		})
 	}
 }
@@ -163,7 +166,7 @@ func (d *dishonestHosts) handleCertifiedList(l *list) {
 // staggerFirstAnchors shows l to another group of hosts at each number of its window, so that no first anchor is shared by
 // enough stake to refuse a block. It requests confirmations for the window's last anchor.
 func (d *dishonestHosts) staggerFirstAnchors(author *byzantine.Signer, l *list) {
-	hosts, window := positions.ListHosts(d.chain), d.chain.GetGenesisEpoch().GetListWindow()
+	hosts, window := d.listHosts(), d.chain.GetGenesisEpoch().GetListWindow()
 	lastAnchor := l.proposal.Slot + window - 1
 	var poll func()
 	poll = func() {
@@ -184,10 +187,10 @@ func (d *dishonestHosts) staggerFirstAnchors(author *byzantine.Signer, l *list) 
 	poll()
 }
 
-// findSigner returns the dishonest host that runs checker, or nil.
-func (d *dishonestHosts) findSigner(checker uint32) *byzantine.Signer {
+// findSigner returns the dishonest host that runs checker in the epoch of slot, or nil.
+func (d *dishonestHosts) findSigner(slot uint64, checker uint32) *byzantine.Signer {
 	for _, signer := range d.signers {
-		if signer.Self == byzantine.GetCheckerPeer(d.chain, checker) {
+		if signer.Self == d.findAuthor(slot, checker) {
 			return signer
 		}
 	}

@@ -18,6 +18,15 @@ func TestSeedsCrossBoundaries(t *testing.T) {
 	}
 }
 
+func TestSeedsChangeThePool(t *testing.T) {
+	total := runSeeds(t, 0, 16, func(seed uint64) Result {
+		return Run(seed, Options{PipelineDepth: 1 + uint32(seed%2), EpochDuration: shortEpochDuration, HasChurn: true, HasLeaves: seed%8 == 7})
+	})
+	if t.Log(total); !t.Failed() {
+		total.requireCoverage(t, churnCounters)
+	}
+}
+
 // No update reaches a host until the chain has halted just below the closing limit for a while.
 func TestChainHaltsAtTheClosingLimitUntilAnUpdateIsApproved(t *testing.T) {
 	t.Parallel()

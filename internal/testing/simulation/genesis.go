@@ -24,7 +24,7 @@ const (
 	genesisBalance       = 1000
 	bondAmount           = 50
 	maxCheckerCount      = 512
-	maxNodeCount         = 32
+	maxNodeCount         = 32 + leaverCount + joinerCount
 )
 
 // Ed25519 keys are the same for every seed, because expanding them would dominate a short run.
@@ -48,7 +48,7 @@ func newGenesisAccounts() testchain.Accounts {
 }
 
 // newChain returns a chain whose ID, and therefore whose list authors, depend on seed.
-func newChain(seed uint64, s *scenario, scheme protocol.Scheme, epochDuration time.Duration) *protocol.Chain {
+func newChain(seed uint64, s *scenario, scheme *linearScheme, epochDuration time.Duration) *protocol.Chain {
 	accounts := newGenesisAccounts()
 	spec := protocol.Spec{
 		Name: fmt.Sprint("seed-", seed), IsTestNetwork: true, Parameters: s.Parameters, TimestampMS: uint64(looptest.Epoch.UnixMilli()),
@@ -63,16 +63,20 @@ func newChain(seed uint64, s *scenario, scheme protocol.Scheme, epochDuration ti
 	}
 	spec.HostsHash = protocol.HashHosts(hosts)
 	if epochDuration > 0 {
-		return openVersion3Chain(spec, hosts, epochDuration).WrapSchemes(func(protocol.Scheme) protocol.Scheme { return scheme })
+		return openVersion3Chain(spec, hosts, epochDuration).ReplaceSchemes(func(epoch *protocol.Epoch) protocol.Scheme { return scheme.selectKeys(listKeyIndexes(epoch)) })
 	}
 	assertSuccess(spec.Validate())
-	return protocol.NewChain(spec, hosts, scheme)
+	return protocol.NewChain(spec, hosts, scheme.selectKeys(listKeyIndexes(&protocol.Epoch{Parameters: s.Parameters})))
 }
 
-// getPointKeys returns distinct BLS keys, which bond tables need. No signature of a simulation uses them.
+func getPointSecret(index int) *bls.SecretKey {
+	return bls.DeriveSecretKey([32]byte{byte(index), byte(index >> 8)})
+}
+
+// getPointKeys returns distinct BLS keys, which bond tables need. Only a deposit's signature uses them.
 var getPointKeys = sync.OnceValue(func() (keys []protocol.BLSKey) {
 	for index := range maxCheckerCount {
-		keys = append(keys, bls.DeriveSecretKey([32]byte{byte(index), byte(index >> 8)}).PublicKey().Bytes())
+		keys = append(keys, getPointSecret(index).PublicKey().Bytes())
 	}
 	return keys
 })

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
@@ -29,13 +28,16 @@ func (r *linkRule) matches(sender, receiver wire.Peer, message wire.Message) boo
 	return r.senders[sender] && r.receivers[receiver] && (r.messageType == nil || r.messageType == reflect.TypeOf(byzantine.DecodePayload(message)))
 }
 
-func (s *simulation) getPeerCount() int { return s.ProducerCount + len(s.CheckerCounts) }
+func (s *simulation) getPeerCount() int {
+	return s.ProducerCount + len(s.CheckerCounts) + s.JoinerCount
+}
 
 func (s *simulation) startNetwork() {
 	s.network = wiretest.NewNetwork(s.scheduler, s.getPeerCount())
 	s.network.MinDelay, s.network.MaxDelay, s.network.UseCodec = s.MaxNetworkDelay/4, s.MaxNetworkDelay, s.UsesCodec
-	s.overlay = s.newOverlay(membership.NewChainDirectory(s.chain))
-	s.network.Filter, s.network.HasLink = s.isDelivered, s.hasLink
+	s.overlay = s.newOverlay(s.directory)
+	s.ports, s.links = map[wire.Peer]*port{}, linkTable{make([]uint64, s.getPeerCount()), make([]uint64, s.getPeerCount())}
+	s.network.Filter, s.network.HasLink = s.isDelivered, s.links.hasLink
 	s.network.ExtraDelay = func(sender, receiver wire.Peer, message wire.Message) (delay time.Duration) {
 		for _, rule := range s.linkRules {
 			if rule.maxDelay > 0 && rule.matches(sender, receiver, message) {
@@ -74,8 +76,14 @@ func (s *simulation) newPort(peer wire.Peer, n *node) *port {
 }
 
 func (p *port) attachHandler(loop eventloop.Loop, handler wire.Handler) {
-	if p.simulation.overlay != nil {
-		handler = p.startRouter(loop, handler)
+	// The router has handles of its own. It knows the epochs that its node has, or all of them on a dishonest node.
+	chain := p.simulation.chain
+	if p.node != nil && p.node.process != nil {
+		chain = p.node.process.records.Epochs.Chain
+	}
+	m := p.simulation.newHandleMap(chain)
+	if p.followMembers(m); p.simulation.overlay != nil {
+		handler = p.startRouter(m, loop, handler)
 	}
 	p.endpoint.Attach(loop, handler)
 }

@@ -128,7 +128,9 @@ func (s *simulation) newNode(peer wire.Peer, policy proposal.Policy) *node {
 }
 
 func (s *simulation) getPeerName(peer wire.Peer) string {
-	if positions.IsProducer(s.chain, peer) {
+	if joiner := s.getJoinerIndex(peer); joiner >= 0 {
+		return fmt.Sprint("joiner-", joiner)
+	} else if positions.IsProducer(s.chain, peer) {
 		return s.chain.GetGenesisEpoch().Producers[peer].Name
 	}
 	return s.chain.GetGenesisEpoch().Hosts[positions.GetHostIndex(s.chain, peer)].Name
@@ -160,7 +162,7 @@ func (n *node) newProcess(network wire.Network) *process {
 	p.loop.ClockOffset, p.loop.MaxWorkDelay = n.clockOffset, s.MaxWorkDelay
 	var err error
 	if p.records, err = records.OpenWithRandom(n.disk.database, s.firstChain, records.NewDefaultRetention(), s.sessionRandom); err == nil {
-		handles := s.newHandleMap()
+		handles := s.newHandleMap(p.records.Epochs.Chain)
 		p.stateMachine, err = n.newStateMachine(p, handles, translatedNetwork{network, handles.positions})
 		p.translatedHandler = translatedHandler{p.stateMachine.(wire.Handler), handles.handles}
 	}
@@ -177,9 +179,13 @@ func (n *node) newStateMachine(p *process, handles *handleMap, network wire.Netw
 	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
 	onFatal := func(err error) { n.handleFatalError(p, err) }
 	if !n.isProducer() {
-		host := positions.GetHostIndex(s.chain, n.peer)
+		host, keyIndexes := positions.GetHostIndex(s.chain, n.peer), map[protocol.BLSKey]uint32(nil)
+		if s.getJoinerIndex(n.peer) >= 0 {
+			index := s.listOwnKeyIndexes(n.peer)[0]
+			host, keyIndexes = -1, map[protocol.BLSKey]uint32{getPointKeys()[index]: index}
+		}
 		return checker.New(checker.Options{
-			Chain: s.firstChain, Directory: handles.directory, Index: host, NodeKey: getNodeKeys()[n.peer], Keys: observedKeys{n}, Loop: p.loop, Network: network, Overlay: handles.overlay, FileSystem: n.disk.files,
+			KeyIndexes: keyIndexes, Chain: s.firstChain, Directory: handles.directory, Index: host, NodeKey: getNodeKeys()[n.peer], Keys: observedKeys{n}, Loop: p.loop, Network: network, Overlay: handles.overlay, FileSystem: n.disk.files,
 			Database: n.disk.database, Records: p.records, Logger: s.newLogger(n.peer), Random: random, OnFatal: onFatal, Settings: checker.NewDefaultSettings(),
 		})
 	}

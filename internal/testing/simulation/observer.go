@@ -3,11 +3,11 @@ package simulation
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/proposal"
-	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/bls"
@@ -17,7 +17,7 @@ import (
 // as those signatures and the dishonest keys allow a proof of it, whether or not any node has built that proof.
 type observer struct {
 	*simulation
-	// dishonestCheckers have signed every message.
+	// dishonestCheckers have signed every message. They and signers are sets of key indexes.
 	dishonestCheckers protocol.Bitmap
 	// signers holds the checkers that signed each message, the dishonest ones included.
 	signers map[string]protocol.Bitmap
@@ -38,6 +38,10 @@ type observer struct {
 	// epochState is that of the latest announced epoch, and nil before version 3. nextStates holds the results of its valid updates, by epoch hash.
 	epochState *protocol.EpochState
 	nextStates map[protocol.Hash]*protocol.EpochState
+
+	// notices holds every notice that an owner or a node has sent.
+	notices       []*protocol.Notice
+	isNoticeKnown map[string]bool
 
 	checkedCertificates map[protocol.Hash]bool
 	signedHeaders       map[signerHeight]*block
@@ -96,12 +100,12 @@ type list struct {
 
 func newObserver(s *simulation) *observer {
 	o := &observer{
-		simulation: s, dishonestCheckers: protocol.NewBitmap(int(s.chain.GetGenesisEpoch().CheckerCount)), signers: map[string]protocol.Bitmap{},
+		simulation: s, dishonestCheckers: protocol.NewBitmap(len(s.scheme.checkerKeys)), signers: map[string]protocol.Bitmap{},
 		blocks: map[protocol.Hash]*block{}, bodies: map[protocol.Hash]*body{}, certificates: map[protocol.Hash]*protocol.Certificate{},
 		listSets: map[protocol.Hash]protocol.ListSet{}, lists: map[protocol.Hash]*list{}, voids: map[uint64]*protocol.VoidCertificate{},
 		epochState: s.chain.GetFirstEpochState(), nextStates: map[protocol.Hash]*protocol.EpochState{},
 		checkedCertificates: map[protocol.Hash]bool{}, signedHeaders: map[signerHeight]*block{}, orderingRecords: map[orderingPosition]protocol.Hash{},
-		participations: map[signerInstance]*participation{}, allowedReceivers: map[sentMessage]uint64{},
+		isNoticeKnown: map[string]bool{}, participations: map[signerInstance]*participation{}, allowedReceivers: map[sentMessage]uint64{},
 	}
 	for checker := range s.chain.GetGenesisEpoch().CheckerCount {
 		if s.IsHostDishonest[s.chain.GetGenesisEpoch().FindHost(checker)] {
@@ -130,9 +134,17 @@ func (o *observer) addHeader(header *protocol.Header) *block {
 	return o.blocks[hash]
 }
 
+// getEpoch returns the epoch whose pool signs b.
+func (o *observer) getEpoch(b *block) *protocol.Epoch {
+	if parent := o.blocks[b.getHeader().ParentHash]; parent != nil {
+		return o.chain.GetChildEpoch(parent.getHeader())
+	}
+	return o.chain.GetEpoch(b.getHeader().Number)
+}
+
 func (o *observer) getCommittees(b *block) *protocol.Committees {
 	if b.committees == nil {
-		b.committees = o.chain.GetGenesisEpoch().NewCommittees(b.sealed.Seed())
+		b.committees = o.getEpoch(b).NewCommittees(b.sealed.Seed())
 	}
 	return b.committees
 }
@@ -199,6 +211,8 @@ func (o *observer) observeMessage(sender *node, message wire.Message) {
 		}
 	case *wire.UpdateProposal:
 		o.observeUpdate(&m.Update)
+	case *wire.Notices:
+		o.observeNotices(m.Notices)
 	case *wire.EpochStatePart:
 		o.countIf(len(m.Data) > 0, counterStateDownload)
 	case *wire.EpochProofs:
@@ -216,14 +230,14 @@ func splitMessage(message []byte) (purpose string, fields []byte) {
 	return string(prefix[bytes.LastIndexByte(prefix, '/')+1:]), rest[len(protocol.Hash{}):]
 }
 
-// observedKeys are the checker keys of one honest host.
+// observedKeys are the checker keys of one honest host, by key index.
 type observedKeys struct{ node *node }
 
 func (k observedKeys) Sign(message []byte, checkers []uint32) protocol.Signature {
 	o := k.node.simulation.observer
-	signers := bytes.Clone(o.getSigners(message))
+	signers := bytes.Clone(o.getSigningKeys(message))
 	for _, checker := range checkers {
-		if byzantine.GetCheckerPeer(o.chain, checker) != k.node.peer {
+		if !slices.Contains(o.listOwnKeyIndexes(k.node.peer), checker) {
 			o.reportViolation(PromiseNoProcessFault, "%s signs for checker %d of another host", k.node.name, checker)
 		}
 		protocol.Bitmap(signers).Set(checker)

@@ -26,23 +26,14 @@ func (s *simulation) newOverlay(directory *membership.Directory) *membership.Ove
 	}, pinnedHosts)
 }
 
-// hasLink reports whether both peers have an address, or one is an uplink of the other.
-func (s *simulation) hasLink(first, second wire.Peer) bool {
-	if s.overlay.IsLeaf(second) {
-		first, second = second, first
-	}
-	return !s.overlay.IsLeaf(first) || slices.Contains(s.overlay.GetUplinks(first)[:], second)
-}
-
 // startRouter puts a router between p and its links, and returns the handler of those.
-func (p *port) startRouter(loop eventloop.Loop, handler wire.Handler) wire.Handler {
+func (p *port) startRouter(m *handleMap, loop eventloop.Loop, handler wire.Handler) wire.Handler {
 	s, links := p.simulation, p.Network
 	if isDishonest, isPermanent := s.getUplinkRole(p.self); isDishonest {
 		links = s.newDishonestLinks(&byzantine.Uplink{Chain: s.chain, Self: p.self, Loop: loop, Links: links, Random: s.random}, isPermanent)
 	}
-	m := s.newHandleMap()
 	started := router.New(router.Options{
-		Chain: s.chain, Directory: m.directory, Self: m.handles[p.self], Key: getNodeKeys()[p.self], Overlay: m.overlay, Loop: loop,
+		Chain: m.chain, Directory: m.directory, Self: m.handles[p.self], Key: getNodeKeys()[p.self], Overlay: m.overlay, Loop: loop,
 		Links: translatedNetwork{links, m.positions}, Seed: s.random.Uint64(), Logger: s.newLogger(p.self),
 	})
 	p.Network = translatedNetwork{started, m.handles}

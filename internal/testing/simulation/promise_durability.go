@@ -21,7 +21,7 @@ func (o *observer) checkDurableVote(host *node, vote *protocol.Vote) {
 			o.reportViolation(PromiseDurability, "%s votes at height %d, but has not synced %s %v", host.name, header.Height, description, identifier)
 		}
 	}
-	buckets := protocol.NewBitmap(int(o.chain.GetGenesisEpoch().BucketCount))
+	buckets := protocol.NewBitmap(int(o.getEpoch(b).BucketCount))
 	for _, checker := range vote.Checkers {
 		bucket, _ := o.getCommittees(b).Draw(vote.Draw).Locate(checker)
 		buckets.Set(bucket)

@@ -65,8 +65,8 @@ func (o *observer) observeUpdate(update *protocol.Update) *protocol.EpochState {
 // assembleApproval returns an approval that the production verifier accepts, or nil.
 func (o *observer) assembleApproval(record *protocol.EpochRecord) *wire.ApprovedEpoch {
 	message := protocol.BuildApprovalMessage(o.chain.ID, record.Hash())
-	signers := o.getSigners(message)
-	approval := protocol.QuorumSignature{Signers: signers, Signature: encodeScalar(o.scheme.signGroups(protocol.SignerGroup{Message: message, Checkers: signers.Indexes()}))}
+	signers := o.getSigners(o.chain.GetLatestEpoch(), message)
+	approval := protocol.QuorumSignature{Signers: signers, Signature: signInEpoch(o.chain.GetLatestEpoch(), protocol.SignerGroup{Message: message, Checkers: signers.Indexes()})}
 	if o.chain.GetLatestEpoch().VerifyApproval(record.Hash(), &approval) != nil {
 		return nil
 	}
@@ -114,7 +114,7 @@ func (o *observer) checkVotedAnnouncement(host *node, b *block) {
 		o.reportViolation(PromiseEpochs, "%s votes for the announcement at height %d, but has not synced its approval", host.name, header.Height)
 	case !o.isAnnounceable(&approved.Record):
 		o.reportViolation(PromiseEpochs, "%s votes at number %d for an epoch that starts at %d", host.name, header.Number, approved.Record.FirstNumber)
-	case 2*len(o.getSigners(protocol.BuildApprovalMessage(o.chain.ID, header.NextEpochHash)).Indexes()) <= int(o.chain.GetLatestEpoch().CheckerCount):
+	case 2*len(o.getSigners(o.chain.GetLatestEpoch(), protocol.BuildApprovalMessage(o.chain.ID, header.NextEpochHash)).Indexes()) <= int(o.chain.GetLatestEpoch().CheckerCount):
 		o.reportViolation(PromiseEpochs, "%s votes for the announcement at height %d, which no majority approved", host.name, header.Height)
 	}
 }
@@ -146,6 +146,9 @@ func (o *observer) followEpochs(b *block) {
 	}
 	if o.isFirstNumber(header.Number) {
 		o.count(counterBoundary)
+		previous, epoch := o.directory.GetEpoch(header.Number-1), o.directory.GetEpoch(header.Number)
+		o.countIf(!o.isHealed && epoch.PoolNumber != previous.PoolNumber, counterPoolChangeUnderFaults)
+		o.countIf(previous.SumStake(epoch.IsHost) < int(previous.CheckerCount), counterHostLeft)
 		o.countIf(!o.isHealed, counterBoundaryUnderFaults)
 		o.countIf(len(o.epochState.Payouts) > 0, counterPayout)
 		o.countIf(o.epochState.Table.DepositCount > 0, counterCollectedDeposit)
@@ -168,6 +171,7 @@ func (o *observer) followEpochs(b *block) {
 	o.writeTrace("announced: epoch %d from number %d", state.Record.Index, state.Record.FirstNumber)
 	extended, err := protocol.ApplyEpochState(o.chain, state)
 	assertSuccess(err)
+	o.checkBonds(o.epochState, state)
 	o.advanceChain(extended)
 	o.epochState, o.nextStates = state, map[protocol.Hash]*protocol.EpochState{}
 }

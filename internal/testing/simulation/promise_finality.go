@@ -12,18 +12,18 @@ import (
 func (o *observer) checkQuorums(b *block, certificate *protocol.Certificate) {
 	number, setHash := certificate.Header.Number, certificate.ListSet.Hash()
 	hasTwoThirds := func(members []uint32, draw uint32) bool {
-		return 3*countMembers(members, o.getSigners(o.buildVoteMessage(b, setHash, draw))) > 2*len(members)
+		return 3*countMembers(members, o.getSigners(o.getEpoch(b), o.buildVoteMessage(b, setHash, draw))) > 2*len(members)
 	}
 	if !b.isSealed {
 		o.reportViolation(PromiseQuorums, "number %d has a certificate without a quorum of seal shares", number)
 	}
 	var pool []uint32
-	for bucket := range o.chain.GetGenesisEpoch().BucketCount {
+	for bucket := range o.getEpoch(b).BucketCount {
 		var draw uint32
 		if index := slices.IndexFunc(certificate.Backups, func(backup protocol.Backup) bool { return backup.Bucket == bucket }); index >= 0 {
 			draw = certificate.Backups[index].Draw
 		}
-		if draw >= o.chain.GetGenesisEpoch().MaxDraws || !hasTwoThirds(o.getCommittees(b).Draw(draw).Committee(bucket), draw) {
+		if draw >= o.getEpoch(b).MaxDraws || !hasTwoThirds(o.getCommittees(b).Draw(draw).Committee(bucket), draw) {
 			o.reportViolation(PromiseQuorums, "number %d has a certificate without a quorum of bucket %d in draw %d", number, bucket, draw)
 		}
 		pool = append(pool, o.getCommittees(b).Draw(0).Committee(bucket)...)

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
-	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -45,13 +44,14 @@ func (o *observer) resolvesList(b *block, l *list) bool {
 // record without l can be the whole intersection of two pool quorums. No rule can then protect l and also let the
 // whole network restart.
 func (o *observer) isForgottenBeyondAssumption(l *list) bool {
-	stake := len(o.dishonestCheckers.Indexes())
+	epoch := o.directory.GetListEpoch(l.proposal.Slot)
+	stake := len(selectPool(epoch.Epoch, o.dishonestCheckers).Indexes())
 	for _, n := range o.nodes {
 		if slices.Contains(n.forgottenLists, l.hash) {
-			stake += int(o.chain.GetGenesisEpoch().Hosts[positions.GetHostIndex(o.chain, n.peer)].CheckerCount)
+			stake += epoch.GetStake(n.peer)
 		}
 	}
-	return stake >= 2*o.chain.GetGenesisEpoch().PoolQuorum()-int(o.chain.GetGenesisEpoch().CheckerCount)
+	return stake >= 2*epoch.PoolQuorum()-int(epoch.CheckerCount)
 }
 
 // recordForgottenLists notes the lists that the host n has confirmed and that the signing record on restored lacks.

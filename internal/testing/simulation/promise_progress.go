@@ -43,11 +43,14 @@ func (s *simulation) checkProgress() {
 		announcedIndex := s.chain.GetLatestEpoch().Index
 		s.requireProgress("no further epoch begins", func() bool { return s.chain.GetEpoch(o.getFinalNumber()).Index > announcedIndex })
 	}
+	if s.JoinerCount > 0 {
+		s.checkJoinersAdmitted()
+	}
 	targetNumber := max(o.getFinalNumber(), healedNumber+protocol.ListDeadlineOffset)
 	s.requireProgress("a node does not catch up", func() bool {
 		return !slices.ContainsFunc(s.nodes, func(n *node) bool {
 			status := o.checkStatus(n)
-			return status.FinalNumber < targetNumber || !status.Ready
+			return (n.isProducer() || s.staysInPool(n.peer)) && (status.FinalNumber < targetNumber || !status.Ready)
 		})
 	})
 	s.count(counterProgress)

@@ -34,7 +34,7 @@ type observedHandler struct {
 
 // HandleMessage checks that a message of a node without a link is unchanged, from that node, and not another node's unicast.
 func (h observedHandler) HandleMessage(origin wire.Peer, message wire.Message) {
-	if o, self := h.port.simulation.observer, h.port.self; !o.hasLink(origin, self) {
+	if o, self := h.port.simulation.observer, h.port.self; !o.links.mayHaveHadLink(origin, self) {
 		o.countIf(o.overlay.IsLeaf(origin) && o.overlay.IsLeaf(self), counterLeafToLeaf)
 		if o.allowedReceivers[sentMessage{origin, sha256.Sum256(wire.Encode(message))}]>>self&1 == 0 {
 			o.reportViolation(PromiseRouting, "%s receives %s, which %s did not send to it", o.getPeerName(self), describeMessage(message), o.getPeerName(origin))

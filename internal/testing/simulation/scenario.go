@@ -57,6 +57,8 @@ type scenario struct {
 	// MeshHosts holds the indexes of the hosts with an address, and is empty if every host has one. The first is honest.
 	MeshHosts         []int
 	PinsFirstMeshHost bool
+	// JoinerCount hosts follow those of CheckerCounts in the other slices.
+	JoinerCount int
 }
 
 func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }

@@ -51,6 +51,8 @@ func encodeScalar(value scalar) (signature protocol.Signature) {
 type linearScheme struct {
 	checkerKeys, shareKeys []scalar
 	sealKey                scalar
+	// keyIndexes is nil in the scheme of all keys. Otherwise it holds the index there of each of checkerKeys.
+	keyIndexes []uint32
 }
 
 // newLinearScheme deals the seal key to the producers with Shamir's scheme.
@@ -72,6 +74,20 @@ func newLinearScheme(random *rand.Rand, checkerCount, producerCount int) *linear
 		scheme.shareKeys = append(scheme.shareKeys, share)
 	}
 	return scheme
+}
+
+// selectKeys returns the scheme of a pool.
+func (s *linearScheme) selectKeys(keyIndexes []uint32) *linearScheme {
+	selected := &linearScheme{shareKeys: s.shareKeys, sealKey: s.sealKey, keyIndexes: keyIndexes}
+	for _, index := range keyIndexes {
+		selected.checkerKeys = append(selected.checkerKeys, s.checkerKeys[index])
+	}
+	return selected
+}
+
+// signInEpoch returns the signature of groups, which have the pool indexes of epoch.
+func signInEpoch(epoch *protocol.Epoch, groups ...protocol.SignerGroup) protocol.Signature {
+	return encodeScalar(epoch.Scheme.(*linearScheme).signGroups(groups...))
 }
 
 func (s *linearScheme) signGroups(groups ...protocol.SignerGroup) (sum scalar) {

@@ -85,7 +85,7 @@ func (s *simulation) injectCensoredList() {
 	s.runUntil(s.FaultDuration, func() bool {
 		slot := s.observer.getFinalNumber()
 		for _, author := range s.chain.SampleAuthors(slot) {
-			if signer := s.dishonestHosts.findSigner(author); signer != nil && slot >= firstAttackedNumber {
+			if signer := s.dishonestHosts.findSigner(slot, author); signer != nil && slot >= firstAttackedNumber {
 				signer.Network.Send(signer.NewListProposal(slot, author, s.workload.drawTransfer()), positions.ListHosts(s.chain)...)
 				return true
 			}

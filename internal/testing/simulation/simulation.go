@@ -5,7 +5,7 @@
 //	node.go, network.go, faults*.go        processes, disks, links and their faults
 //	scripts.go                             runs that reach rare states on purpose
 //	overlay.go                             leaves, routers and dishonest uplinks
-//	workload.go                            clients
+//	workload.go, churn.go                  clients, and hosts that join and leave
 //	dishonest_*.go, adversary*.go          dishonest hosts and producers
 //	observer.go, assemble.go, ledger.go    every honest signature, what can be built from them, and a naive ledger
 //	promise_*.go                           one checker per promise
@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire/wiretest"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -42,6 +43,7 @@ const (
 	PromiseFraudProofs    Promise = "fraud_proofs"
 	PromiseSingleSeal     Promise = "single_seal"
 	PromiseEpochs         Promise = "epochs"
+	PromiseStake          Promise = "stake"
 	PromiseRouting        Promise = "routing"
 	PromiseProgress       Promise = "progress"
 	PromiseNoProcessFault Promise = "no_process_fault"
@@ -88,6 +90,11 @@ type simulation struct {
 	sessionRandom *rand.Rand
 	// script is nil if the seed draws the faults.
 	script *script
+	// directory has the positions as handles, and every epoch of chain.
+	directory *membership.Directory
+	links     linkTable
+	// ports holds the latest port of each node.
+	ports map[wire.Peer]*port
 	// overlay is nil without leaves.
 	overlay *membership.Overlay
 	// hasTrueAlarm ends the seed: a node has halted for a list that was lost outside the stake assumption.
@@ -118,6 +125,8 @@ type Options struct {
 	EpochDuration time.Duration
 	// HasLeaves selects a network in which most hosts are leaves.
 	HasLeaves bool
+	// HasChurn makes hosts join and leave. It needs an EpochDuration of at most 10 s.
+	HasChurn bool
 	// hasGenesisHandles gives every process the genesis positions as handles.
 	hasGenesisHandles bool
 	// moneyMutation, if not empty, breaks one rule of the observer's execution.
@@ -176,15 +185,22 @@ func (s *simulation) start(seed uint64, options Options) {
 	if isShort := options.EpochDuration > 0 && options.EpochDuration <= maxShortEpochDuration; isShort && s.script != nil {
 		options.EpochDuration = time.Hour // A script has its own timing.
 	} else if isShort {
+		if options.HasChurn {
+			s.addChurnHosts()
+			s.FaultDuration += options.EpochDuration
+		}
 		s.prepareShortEpochs(options.EpochDuration)
 	}
 	if s.script != nil {
 		s.script.prepareScenario(s.scenario)
 	}
 	s.writeTrace("scenario %+v", *s.scenario)
-	s.scheme = newLinearScheme(s.random, int(s.Parameters.CheckerCount), s.ProducerCount)
+	s.scheme = newLinearScheme(s.random, int(s.Parameters.CheckerCount)+s.JoinerCount, s.ProducerCount)
 	s.firstChain = newChain(seed, s.scenario, s.scheme, options.EpochDuration)
 	s.chain, s.advanceChain = protocol.NewLiveChain(s.firstChain)
+	directory, err := membership.NewDirectory(s.listMembers())
+	assertSuccess(err)
+	s.directory = directory.Bind(s.chain)
 	s.moneyMutation = options.moneyMutation
 	s.observer = newObserver(s)
 	s.startNetwork()

@@ -37,7 +37,9 @@ func startWorkload(s *simulation) *workload {
 			w.submit(w.chooseNode(!s.drawChance(s.ListRate)), w.drawTransfer())
 		}
 	})
-	s.repeat(readGap, w.readNodes)
+	if s.repeat(readGap, w.readNodes); s.JoinerCount > 0 {
+		w.startChurn()
+	}
 	return w
 }
 
@@ -82,7 +84,9 @@ func (w *workload) drawKind(sender int, transfer *protocol.Transfer) {
 
 // chooseNode returns a responsive producer or host, or nil.
 func (w *workload) chooseNode(isProducer bool) *node {
-	candidates := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.isProducer() != isProducer || !n.isResponsive() })
+	candidates := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool {
+		return n.isProducer() != isProducer || !n.isResponsive() || w.isHealed && !isProducer && !w.staysInPool(n.peer)
+	})
 	if len(candidates) == 0 {
 		return nil
 	}
