@@ -16,13 +16,15 @@ export { buildRefundRequest, InvoiceLedger, type InvoicePayment } from './wallet
 export { formatAmount } from './protocol/unit.ts';
 export type { Payment, PaymentState } from './wallet/payment.ts';
 export { deriveSeedFromPhrase, generateRecoveryPhrase } from './wallet/recovery-phrase.ts';
+export { buildPayment, formatPreparedPayment, parsePreparedPayment, signPreparedPayment, submitPayment, type BuildOptions, type PreparedPayment, type SubmitOptions } from './wallet/prepared.ts';
+export { createHttpSponsor, createKeySponsor, type Sponsor, type SponsorshipRequest } from './wallet/sponsor.ts';
 export type { PaymentRequest } from './wallet/request.ts';
 export { Wallet, type BatchOptions, type WaitOptions, type WalletOptions } from './wallet/wallet.ts';
 export { convertAddressToHex, parseAddress, parseChecksummedAddress, type Address } from './protocol/address.ts';
 export { deriveCanonicalReference } from './protocol/canonical-text.ts';
 export { deriveAddress } from './protocol/hashes.ts';
 export { deriveReference, splitMemo } from './protocol/reference.ts';
-export { createSigner, deriveTestAccountSeed, generateSeed, type Signer } from './protocol/transfer.ts';
+export { buildSignedMessage, createSigner, deriveTestAccountSeed, generateSeed, type Signer, type SigningContext } from './protocol/transfer.ts';
 
 export { createBlstLibrary } from './bls/blst.ts';
 export type { Aggregate, BlsLibrary } from './bls/library.ts';

@@ -1,8 +1,12 @@
 import assert from 'node:assert/strict';
+import { spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { readFileSync, writeFileSync } from 'node:fs';
+import { join } from 'node:path';
 import { after, before, test } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
-import { getEpoch, MemoryStorage, Wallet } from '../src/node.ts';
-import { Devnet, DEVNET_BALANCE } from './support/devnet.ts';
+import { buildPayment, createHttpSponsor, encodeInvoice, formatPreparedPayment, getEpoch, MemoryStorage, parsePreparedPayment, signPreparedPayment, submitPayment, Wallet } from '../src/node.ts';
+import { Devnet, DEVNET_BALANCE, runCommand } from './support/devnet.ts';
 import { buildNativeVerifier } from './support/native.ts';
 import { getTestAddress, getTestSigner } from './support/test-chain.ts';
 import { refuseAccountReads } from './support/wallets.ts';
@@ -53,3 +57,28 @@ for (const [index, [name, options]] of VERIFIERS.entries()) {
     assert.deepEqual([isComplete, entries.map(({ paidFee }) => paidFee)], [true, [3n, 3n]]);
   });
 }
+
+test('the sponsor service pays for a phone up to its limit, and prepared payments pass between both clients', { timeout: 240_000 }, async (context) => {
+  const [accountsPath, path] = [join(devnet.temporaryDirectory, 'accounts'), join(devnet.temporaryDirectory, 'payment.json')];
+  writeFileSync(accountsPath, getTestAddress(30));
+  const limitFlags = ['--account-limit=9', '--total-limit=100', '--period=876000h'];
+  const service = spawn(devnet.binary, ['sponsor', '--dir', devnet.directory, '--test-account=31', '--accounts', accountsPath, ...limitFlags, '--listen=127.0.0.1:0'], { stdio: ['ignore', 'pipe', 'inherit'] });
+  context.after(() => service.kill());
+  const url = /http:[^,]+/.exec(String(await once(service.stdout, 'data')))?.[0] ?? '';
+  const [client, signer, sponsor] = [await devnet.openClient(), getTestSigner(30), createHttpSponsor(url, { timeoutMs: 60_000 })];
+  const runWallet = (...words: string[]) => runCommand(devnet.binary, ['wallet', ...words]);
+  const networkFlags = ['--dir', devnet.directory, '--sponsor-url', url];
+
+  const { prepared } = await buildPayment(client, signer.publicKey, { ...REQUEST, idempotencyKey: 'built here' }, { ...WAIT, sponsor, expiryBlocks: 10_000 });
+  writeFileSync(path, formatPreparedPayment(await signPreparedPayment(prepared ?? assert.fail(), signer)));
+  await runWallet('submit', path, ...networkFlags);
+  const uri = encodeInvoice({ chainId: client.chain.id, recipient: REQUEST.recipient, amount: 10n, reference: 'built-there', expiryMs: Date.now() + 3_600_000 });
+  await runWallet('build', '--from', signer.publicKey, '--request', uri, '--fee=3', '--out', path, ...networkFlags);
+  await runWallet('sign', path, '--test-account=30', '--out', path);
+  assert.equal((await submitPayment(client, parsePreparedPayment(readFileSync(path, 'utf8')), { ...WAIT, sponsor })).state, 'final');
+
+  const wallet = new Wallet(client, signer, { sponsor });
+  const { state, receipt } = await wallet.send(REQUEST, WAIT);
+  await assert.rejects(wallet.send({ ...REQUEST, idempotencyKey: 'over the limit' }, WAIT), { code: 'sponsor_refused', message: /9 of its limit of 9/ });
+  assert.deepEqual([state, receipt?.transfer.kind, (await wallet.getAccount()).balance], ['final', 'sponsored', DEVNET_BALANCE - 30n]);
+});

@@ -53,7 +53,7 @@ export function hashPair(left: Hex, right: Hex): Hex {
 }
 
 /** Returns the message that is signed for `purpose` on the chain `chainId`. */
-export function buildMessage(purpose: 'transfer' | 'proposal' | 'seal' | 'vote' | 'void' | 'void v3' | 'list' | 'confirm', chainId: Hex, ...fields: Part[]): Uint8Array {
+export function buildMessage(purpose: 'transfer' | 'sponsorship request' | 'proposal' | 'seal' | 'vote' | 'void' | 'void v3' | 'list' | 'confirm', chainId: Hex, ...fields: Part[]): Uint8Array {
   return concatBytes(encodeText(`bucketchain/v1/${purpose}\0`), hexToBytes(chainId), ...fields.map(convertToBytes));
 }
 

@@ -98,7 +98,8 @@ export const Spec: Codec<Spec> = {
 export const LightGenesis = struct({ spec: Spec, checkerKeys: boundedBytes(BLS_KEY_SIZE * MAX_CHECKER_COUNT), predecessorCertificate: boundedBytes(1 << 20) });
 export type LightGenesis = Decoded<typeof LightGenesis>;
 
-const transferHead = struct({ senderKey: hash, recipient: address, amount: u64, fee: u64, nonce: u64, expiry: u64 });
+const termFields = { recipient: address, amount: u64, fee: u64, nonce: u64, expiry: u64 };
+const transferHead = struct({ senderKey: hash, ...termFields });
 const memoSize = unsigned(3, 0, MAX_MEMO_SIZE);
 /** The top byte of the memo's length is the index of the transfer's kind. */
 const kindIndex = unsigned(1, 0, 3);
@@ -110,23 +111,26 @@ type KindFields = { kind?: undefined } | { kind: 'sponsored'; sponsorKey: Hex } 
 /** The fields of a transfer of any kind. */
 export type TransferFields = Decoded<typeof transferHead> & { memo: Uint8Array };
 export type UnsignedTransfer = TransferFields & KindFields;
-export const UnsignedTransfer: Codec<UnsignedTransfer> = {
+const appendMemoAndKind = <T>(headCodec: Codec<T>): Codec<T & { memo: Uint8Array } & KindFields> => ({
   read(reader) {
-    const [head, kind] = [transferHead.read(reader), TRANSFER_KINDS[kindIndex.read(reader)]];
+    const [head, kind] = [headCodec.read(reader), TRANSFER_KINDS[kindIndex.read(reader)]];
     const fields = { ...head, memo: reader.readBytes(memoSize.read(reader)) };
     if (kind === 'sponsored') return { ...fields, kind, sponsorKey: hash.read(reader) };
     if (kind === 'deposit') return { ...fields, kind, deposit: Deposit.read(reader) };
     return kind ? { ...fields, kind } : fields;
   },
   write(parts, transfer) {
-    transferHead.write(parts, transfer);
+    headCodec.write(parts, transfer);
     kindIndex.write(parts, TRANSFER_KINDS.indexOf(transfer.kind));
     memoSize.write(parts, transfer.memo.length);
     parts.push(transfer.memo);
     if (transfer.kind === 'sponsored') hash.write(parts, transfer.sponsorKey);
     if (transfer.kind === 'deposit') Deposit.write(parts, transfer.deposit);
   },
-};
+});
+export const UnsignedTransfer: Codec<UnsignedTransfer> = appendMemoAndKind(transferHead);
+/** An UnsignedTransfer without its sender. */
+export const TransferTerms = appendMemoAndKind(struct(termFields));
 
 /** Only a sponsored transfer has a `sponsorSignature`. A missing one is encoded as zero bytes. */
 export type Transfer = UnsignedTransfer & { signature: Uint8Array; sponsorSignature?: Uint8Array };

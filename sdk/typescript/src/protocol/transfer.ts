@@ -8,10 +8,25 @@ import { encode, MAX_U64, u64 } from './codec.ts';
 import { buildMessage, computeTransferId, deriveAddress, hashTagged } from './hashes.ts';
 import type { Outcome, Transfer, TransferFields, UnsignedTransfer } from './structures.ts';
 
+/** The values that a message commits to, which a device can show and hash by itself. */
+export interface SigningContext {
+  /** Only `transfer` moves the sender's money. A `sponsorship request` proves the sender to a sponsor, and a `sponsorship` pays the fee. */
+  readonly purpose: 'transfer' | 'sponsorship request' | 'sponsorship';
+  readonly chainId: Hex;
+  readonly transfer: UnsignedTransfer;
+}
+
+/** Returns the bytes that are signed for a purpose. */
+export function buildSignedMessage({ purpose, chainId, transfer }: SigningContext): Uint8Array {
+  const id = computeTransferId(chainId, transfer);
+  return purpose === 'sponsorship' ? buildMessage('transfer', chainId, hashTagged('sponsorship', id)) : buildMessage(purpose, chainId, id);
+}
+
 /** An Ed25519 key. An app may implement it on a hardware key store. */
 export interface Signer {
   readonly publicKey: Hex;
-  signMessage(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
+  /** A wallet always passes `context`. */
+  signMessage(message: Uint8Array, context?: SigningContext): Uint8Array | Promise<Uint8Array>;
 }
 
 /** Returns a new 32-byte Ed25519 seed. It needs `crypto.getRandomValues`. */
@@ -26,9 +41,6 @@ export function deriveTestAccountSeed(index: number | bigint): Uint8Array {
 
 const builtInSigners = new WeakSet<Signer>();
 
-/** Reports whether `signer` comes from `createSigner`, so that its signatures need no check. */
-export const isBuiltInSigner = (signer: Signer): boolean => builtInSigners.has(signer);
-
 /** Returns a signer that holds a copy of `seed` in memory. */
 export function createSigner(seed: Uint8Array): Signer {
   requireCondition(seed.length === 32, 'invalid_argument', `seed must have 32 bytes, got ${seed.length}`);
@@ -38,10 +50,17 @@ export function createSigner(seed: Uint8Array): Signer {
   return signer;
 }
 
+/** Verifies what an external signer returns, because an invalid transfer would hold its nonce until its expiry. */
+export async function requestSignature(signer: Signer, context: SigningContext): Promise<Uint8Array> {
+  const signature = await signer.signMessage(buildSignedMessage(context), context);
+  if (!builtInSigners.has(signer)) verifyEd25519(signer.publicKey, buildSignedMessage(context), signature);
+  return signature;
+}
+
 /** Signs a transfer from `signer` for the chain `chainId`. */
 export async function signTransfer(chainId: Hex, signer: Signer, fields: Omit<TransferFields, 'senderKey'>): Promise<Transfer> {
   const transfer = { ...fields, senderKey: signer.publicKey };
-  return { ...transfer, signature: await signer.signMessage(buildMessage('transfer', chainId, computeTransferId(chainId, transfer))) };
+  return { ...transfer, signature: await requestSignature(signer, { purpose: 'transfer', chainId, transfer }) };
 }
 
 /** Throws `invalid_proof` unless `signature` is valid under the ZIP-215 rules. */
@@ -76,7 +95,7 @@ export function verifyTransfer(chainId: Hex, epoch: Epoch, transfer: Transfer): 
   const id = verifyTransferSignature(chainId, transfer);
   if (transfer.kind === 'sponsored') {
     requireValid(transfer.sponsorKey !== transfer.senderKey, 'the sponsor is the sender');
-    verifyEd25519(transfer.sponsorKey, buildMessage('transfer', chainId, hashTagged('sponsorship', id)), transfer.sponsorSignature ?? new Uint8Array(64));
+    verifyEd25519(transfer.sponsorKey, buildSignedMessage({ purpose: 'sponsorship', chainId, transfer }), transfer.sponsorSignature ?? new Uint8Array(64));
   }
   return id;
 }

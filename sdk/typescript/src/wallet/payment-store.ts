@@ -3,7 +3,7 @@
 import { equalBytes, type Hex } from '../bytes.ts';
 import type { LightClient } from '../client/light-client.ts';
 import { StoredValue } from '../client/storage.ts';
-import { requireCondition } from '../errors.ts';
+import { hasErrorCode, requireCondition } from '../errors.ts';
 import { convertAddressToHex } from '../protocol/address.ts';
 import { canonicalizeText, deriveCanonicalReference, listKeyReferences, listTransferReferences } from '../protocol/canonical-text.ts';
 import { MAX_U64 } from '../protocol/codec.ts';
@@ -17,11 +17,8 @@ import { adjustQueuedFee } from './request.ts';
 import { createGapTerms, isReservationActive, parseReservation, Reservations } from './reservation.ts';
 import type { WaitingPayments } from './waiting-payments.ts';
 
-/** How long one operation signs. With a slow signer the other payments stay queued, so that no transfer expires before it is sent. */
-const MAX_SIGNING_DURATION_MS = 5000;
-
-/** Returns the open payment of `terms`, which is to be added to `state`. */
-type SignPayment = (terms: PaymentTerms, nonce: bigint, state: WalletState) => Promise<PaymentRecord>;
+/** Returns the open payments of the first of `payments`, with `nonces`. They are to be added to `state`. */
+type SignPayments = (payments: PaymentTerms[], nonces: Iterator<bigint, never>, state: WalletState) => Promise<PaymentRecord[]>;
 
 /** What a SigningPolicy may read. */
 export interface SigningView {
@@ -39,7 +36,7 @@ export interface SigningView {
 export interface SigningPolicy {
   /** Returns the terms to sign now, in the order of the free nonces: queued payments, fillers, or a reservation. */
   selectPayments: (view: SigningView, candidates: PaymentTerms[]) => Promise<PaymentTerms[]>;
-  signPayment: SignPayment;
+  signPayments: SignPayments;
 }
 
 /** Receives an open payment, and the record that closes it. */
@@ -152,7 +149,7 @@ export class PaymentStore {
   }
 
   /** Signs and stores a payment for each free nonce that blocks an app's unexpired payment, and returns the open payments. */
-  fillNonceGaps(signPayment: SignPayment): Promise<PaymentRecord[]> {
+  fillNonceGaps(signPayments: SignPayments): Promise<PaymentRecord[]> {
     const { chain, latestHeader } = this.client;
     return this.withState(async (state) => {
       const blocked = state.openPayments.filter(({ idempotencyKey, chainId, transfer }) => chainId === chain.id && transfer.expiry > latestHeader.number && !idempotencyKey.startsWith(GAP_KEY_PREFIX));
@@ -163,7 +160,12 @@ export class PaymentStore {
         if (expiry === 0n || fillers.length === MAX_OPEN_PAYMENT_COUNT) break;
         fillers.push(createGapTerms(this.client, deriveAddress(this.senderKey), nonce, expiry));
       }
-      const openPayments = [...state.openPayments, ...(await this.signPayments(state, fillers, signPayment))];
+      const signed = await this.signWithFreeNonces(state, fillers, signPayments).catch((error: unknown) => {
+        // Without its sponsor, a payment behind the gap still expires with a proof.
+        if (hasErrorCode(error, 'unavailable', 'sponsor_refused')) return [];
+        throw error;
+      });
+      const openPayments = [...state.openPayments, ...signed];
       if (openPayments.length > state.openPayments.length) await this.state.write({ ...state, openPayments });
       return openPayments;
     });
@@ -283,15 +285,18 @@ export class PaymentStore {
     });
   }
 
-  /** Removes a queued payment, and reports whether it was queued. */
-  dequeuePayment(idempotencyKey: string): Promise<boolean> {
+  /** Removes the queued ones among the keys, and reports whether there were any and all of them are unpaid. */
+  dequeuePayments(idempotencyKeys: string[]): Promise<boolean> {
     return this.withState(async (state) => {
-      const queuedPayments = state.queuedPayments.filter((terms) => canonicalizeText(terms.idempotencyKey) !== canonicalizeText(idempotencyKey));
-      if (queuedPayments.length === state.queuedPayments.length) return false;
-      const cancelledReferences = [...state.cancelledReferences, deriveCanonicalReference(this.senderKey, idempotencyKey)].slice(-MAX_OPEN_PAYMENT_COUNT);
-      await this.state.write({ ...state, queuedPayments, cancelledReferences, cancellationCount: state.cancellationCount + 1n });
-      // Another device may have paid it.
-      return !(await this.findInState(state, [idempotencyKey]))[0];
+      const canonicalKeys = new Set(idempotencyKeys.map(canonicalizeText));
+      const isSelected = ({ idempotencyKey }: QueuedPayment) => canonicalKeys.has(canonicalizeText(idempotencyKey));
+      const removedKeys = state.queuedPayments.filter(isSelected).map(({ idempotencyKey }) => idempotencyKey);
+      if (removedKeys.length === 0) return false;
+      const cancelledReferences = [...state.cancelledReferences, ...removedKeys.map((key) => deriveCanonicalReference(this.senderKey, key))].slice(-MAX_OPEN_PAYMENT_COUNT);
+      const queuedPayments = state.queuedPayments.filter((terms) => !isSelected(terms));
+      await this.state.write({ ...state, queuedPayments, cancelledReferences, cancellationCount: state.cancellationCount + BigInt(removedKeys.length) });
+      // Another device may have paid them.
+      return !(await this.findInState(state, idempotencyKeys)).some(Boolean);
     });
   }
 
@@ -316,18 +321,13 @@ export class PaymentStore {
     const selected = await policy.selectPayments({ state, knownNonces: this.listKnownNonces(state), reservations, queue, selectSignable }, await excludeSameTerms(candidates));
     const { idempotencyKey = '', nonce = 0n, boundReferences } = selected[0] ?? {};
     if (boundReferences) await this.bindings.write([...reservations.own.map(({ binding }) => binding), { reference: deriveCanonicalReference(this.senderKey, idempotencyKey), nonce, boundReferences }]);
-    return this.signPayments(state, selected, policy.signPayment);
+    return this.signWithFreeNonces(state, selected, policy.signPayments);
   }
 
-  /** Signs the first of `payments` with the lowest free nonces, as many as fit in the state and in MAX_SIGNING_DURATION_MS. */
-  private async signPayments(state: WalletState, payments: PaymentTerms[], signPayment: SignPayment): Promise<PaymentRecord[]> {
-    const [nonces, startMs] = [generateFreeNonces(state), performance.now()];
-    const records: PaymentRecord[] = [];
-    for (const terms of payments.slice(0, MAX_OPEN_PAYMENT_COUNT - state.openPayments.length)) {
-      records.push(await signPayment(terms, nonces.next().value, state));
-      if (performance.now() - startMs > MAX_SIGNING_DURATION_MS) break;
-    }
-    return records;
+  /** Signs the first of `payments` with the lowest free nonces, at most as many as fit in the state. */
+  private async signWithFreeNonces(state: WalletState, payments: PaymentTerms[], signPayments: SignPayments): Promise<PaymentRecord[]> {
+    const fitting = payments.slice(0, MAX_OPEN_PAYMENT_COUNT - state.openPayments.length);
+    return fitting.length === 0 ? [] : signPayments(fitting, generateFreeNonces(state), state);
   }
 
   private async loadReservations(state: WalletState): Promise<Reservations> {

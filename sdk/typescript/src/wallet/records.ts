@@ -1,7 +1,7 @@
 // The stored forms of a wallet's state, and their migration from earlier storage versions.
 import { bytesToHex, decodeText, encodeText, hexToBytes, type Hex } from '../bytes.ts';
 import { bool, boundedBytes, decode, enumeration, fixedBytes, hash, list, mapCodec, optional, struct, u64, type Decoded } from '../protocol/codec.ts';
-import { address, MAX_MEMO_SIZE, Transfer } from '../protocol/structures.ts';
+import { address, MAX_MEMO_SIZE, Transfer, TransferTerms } from '../protocol/structures.ts';
 import { NonceSet } from './nonce-set.ts';
 
 /** The most UTF-8 bytes in an idempotency key. */
@@ -83,7 +83,7 @@ export const ImportedPartition = list(struct({
   name: reference,
   chainId: hash,
   isExecuted: bool,
-  transfer: struct({ recipient: address, amount: u64, fee: u64, nonce: u64, expiry: u64, memo: boundedBytes(MAX_MEMO_SIZE) }),
+  transfer: TransferTerms,
 }), 1 << 16);
 export type ImportedPartition = Decoded<typeof ImportedPartition>;
 

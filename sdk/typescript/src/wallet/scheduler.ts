@@ -21,7 +21,7 @@ const countReservationBlocks = ({ chain }: LightClient) => Math.max(Math.ceil(RE
 
 /** Decides when the payments of one wallet are signed. */
 export class Scheduler implements SigningPolicy {
-  readonly signPayment: SigningPolicy['signPayment'];
+  readonly signPayments: SigningPolicy['signPayments'];
   private readonly client: LightClient;
   private readonly signer: PaymentSigner;
   private readonly waiting: WaitingPayments;
@@ -30,7 +30,7 @@ export class Scheduler implements SigningPolicy {
   constructor(client: LightClient, signer: PaymentSigner, waiting: WaitingPayments, isOnlyDevice: boolean) {
     this.client = client;
     this.signer = signer;
-    this.signPayment = signer.signPayment;
+    this.signPayments = signer.signPayments;
     this.waiting = waiting;
     this.isOnlyDevice = isOnlyDevice;
   }

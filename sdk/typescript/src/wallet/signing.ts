@@ -1,13 +1,14 @@
 import { FailoverError } from '../client/failover.ts';
 import type { LightClient } from '../client/light-client.ts';
 import { Backoff, sleep, startStopwatch } from '../client/timers.ts';
-import { BucketchainError, describeError, hasErrorCode, requireCondition } from '../errors.ts';
+import { BucketchainError, describeError, getElement, hasErrorCode, requireCondition } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
-import { deriveCanonicalReference } from '../protocol/canonical-text.ts';
+import { getLatestEpoch } from '../protocol/chain.ts';
 import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
 import { joinMemo, splitMemo } from '../protocol/reference.ts';
-import { isBuiltInSigner, signTransfer, verifyTransferSignature, type Signer } from '../protocol/transfer.ts';
+import type { TransferFields } from '../protocol/structures.ts';
+import type { Signer } from '../protocol/transfer.ts';
 import { HistorySearchError, searchHistory } from './history-search.ts';
 import { requestReceipt } from './imported-receipts.ts';
 import { readAccountThroughCheckers } from './inclusion.ts';
@@ -19,7 +20,9 @@ import { isSigned } from './payment.ts';
 import { needsTransfer, type PaymentRecord, type PaymentTerms, type WalletState } from './records.ts';
 import { getPlausibleFeeLimit, hasUnconfirmedFee, requireSameTerms, requireSignableTerms } from './request.ts';
 import { MIN_RESERVED_COUNT } from './reservation.ts';
-import { computeCost, type WaitingPayments } from './waiting-payments.ts';
+import type { Sponsor } from './sponsor.ts';
+import { signDrafts } from './transfer-signing.ts';
+import type { WaitingPayments } from './waiting-payments.ts';
 
 /** How long a verified account is reused, which saves a round trip and a certificate. */
 const MAX_ACCOUNT_AGE_MS = 120_000;
@@ -39,6 +42,7 @@ interface SigningOptions {
   client: LightClient;
   store: PaymentStore;
   signer: Signer;
+  sponsor: Sponsor | undefined;
   waiting: WaitingPayments;
   /** The defaults of this and of `maxFee` follow the chain's parameters. */
   expiryBlocks: number | undefined;
@@ -132,8 +136,11 @@ export class PaymentSigner {
     unsigned = await this.selectUnsigned(unsigned);
     // The reads may have proved an epoch with another `min_fee`.
     if (client.chain.parameters.minFee !== minFee) this.checkTerms(unsigned);
+    const { version } = getLatestEpoch(client.chain);
+    requireCondition(!this.options.sponsor || version >= 3 || unsigned.length === 0, 'invalid_argument', `a sponsor needs protocol version 3, the chain has version ${version}`);
     await this.requireUniqueTerms(unsigned);
-    for (const { idempotencyKey } of unsigned) {
+    // A prepared transfer has its invoice's deadline in its expiry.
+    for (const { idempotencyKey } of 'replaceDraft' in this.options.signer ? [] : unsigned) {
       requireCondition((await this.deadlines.getLastNumber(idempotencyKey)) > (this.estimateNumber() ?? client.latestHeader.number), 'too_late', `payment ${JSON.stringify(idempotencyKey)}: the payment request has expired, and nothing was signed`);
     }
     const reservationFee = source === 'required' ? await this.computeReservationFee(unsigned) : 0n;
@@ -149,7 +156,7 @@ export class PaymentSigner {
   /** Returns how many times `min_fee` the balance has beyond `payments` and the checked ones. It is Infinity without a balance or a fee. */
   countAffordableFees(payments: PaymentTerms[] = []): number {
     const { client: { chain: { parameters: { minFee } } }, waiting } = this.options;
-    return !this.isBalanceCurrent || minFee === 0n ? Infinity : Number((this.availableBalance - computeCost([...payments, ...waiting.listChecked(payments)])) / minFee);
+    return !this.isBalanceCurrent || minFee === 0n || this.options.sponsor ? Infinity : Number((this.availableBalance - this.computeCost([...payments, ...waiting.listChecked(payments)])) / minFee);
   }
 
   raiseReservationFee(terms: PaymentTerms): void {
@@ -161,23 +168,31 @@ export class PaymentSigner {
     return (this.estimateNumber() ?? this.options.client.latestHeader.number) + BigInt(blockCount);
   }
 
-  readonly signPayment = async ({ idempotencyKey, recipient, amount, fee, memo, allowSameTerms, firstNonce = 0n, expiry = this.computeExpiry(), isKeyRandom = false }: PaymentTerms, nonce: bigint, state: WalletState): Promise<PaymentRecord> => {
-    const { client: { chain }, signer, waiting } = this.options;
-    const lastNumber = await this.deadlines.getLastNumber(idempotencyKey);
-    const fields = { recipient, amount, fee, nonce, expiry: expiry < lastNumber ? expiry : lastNumber, memo: joinMemo(memo, deriveCanonicalReference(signer.publicKey, idempotencyKey)) };
-    const transfer = await signTransfer(chain.id, signer, fields);
-    // An invalid signature from an external signer would reserve the nonce for good.
-    if (!isBuiltInSigner(signer)) verifyTransferSignature(chain.id, transfer);
-    const record = { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, firstNonce, isReceived: false, hasCachedNonce: this.hasCachedNonce, allowSameTerms };
-    this.confirmation.observeSignature(record, this.isNonceConfirmed(state), isKeyRandom);
-    this.signedCosts.set(nonce, this.computeDebit(record));
-    this.availableBalance -= this.computeDebit(record);
-    waiting.removePayment(idempotencyKey);
-    return record;
+  readonly signPayments = async (payments: PaymentTerms[], nonces: Iterator<bigint, never>, state: WalletState): Promise<PaymentRecord[]> => {
+    const { client: { chain }, signer, sponsor, waiting } = this.options;
+    const drafts: TransferFields[] = [];
+    for (const { idempotencyKey, recipient, amount, fee, memo, expiry = this.computeExpiry() } of payments) {
+      const [lastNumber, reference] = [await this.deadlines.getLastNumber(idempotencyKey), waiting.getReference(idempotencyKey)];
+      drafts.push({ senderKey: signer.publicKey, recipient, amount, fee, nonce: nonces.next().value, expiry: expiry < lastNumber ? expiry : lastNumber, memo: joinMemo(memo, reference) });
+    }
+    return (await signDrafts(chain.id, drafts, signer, sponsor)).map((transfer, index) => {
+      const { idempotencyKey, allowSameTerms, firstNonce = 0n, isKeyRandom = false } = getElement(payments, index);
+      const record = { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, firstNonce, isReceived: false, hasCachedNonce: this.hasCachedNonce, allowSameTerms };
+      this.confirmation.observeSignature(record, this.isNonceConfirmed(state), isKeyRandom);
+      this.signedCosts.set(transfer.nonce, this.computeDebit(record));
+      this.availableBalance -= this.computeDebit(record);
+      waiting.removePayment(idempotencyKey);
+      return record;
+    });
   };
 
-  private computeDebit({ transfer: { recipient, amount, fee } }: PaymentRecord): bigint {
-    return recipient === this.address ? fee : amount + fee;
+  /** Returns the amounts of `payments`, and their fees unless a sponsor pays those. */
+  computeCost(payments: PaymentTerms[]): bigint {
+    return payments.reduce((sum, { amount, fee }) => sum + amount + (this.options.sponsor ? 0n : fee), 0n);
+  }
+
+  private computeDebit({ transfer: { kind, recipient, amount, fee } }: PaymentRecord): bigint {
+    return (recipient === this.address ? 0n : amount) + (kind === 'sponsored' ? 0n : fee);
   }
 
   /** Gives the current `min_fee` to each payment that has no fee of its own or too low a default, and throws unless all can be signed. */
@@ -196,10 +211,10 @@ export class PaymentSigner {
     const goingFee = client.producers.map((endpoint) => endpoint.goingFee).sort((left, right) => right.timeMs - left.timeMs)[0]?.value ?? 0n;
     const waitingPayments = waiting.listPayments();
     const reservationCount = isReservation || waitingPayments.length >= MIN_RESERVED_COUNT ? 1n : 0n;
-    const spareBalance = (this.isBalanceCurrent ? this.availableBalance : 0n) - computeCost(waitingPayments) - reservationCount * client.chain.parameters.minFee;
+    const spareBalance = (this.isBalanceCurrent ? this.availableBalance : 0n) - this.computeCost(waitingPayments) - reservationCount * client.chain.parameters.minFee;
     const surcharge = spareBalance / (BigInt(Math.max(waitingPayments.length, 1)) + reservationCount);
     for (const terms of payments) {
-      const fee = [goingFee, maxFee, terms.fee + surcharge].reduce((left, right) => (left < right ? left : right));
+      const fee = [goingFee, maxFee, this.options.sponsor ? maxFee : terms.fee + surcharge].reduce((left, right) => (left < right ? left : right));
       if (fee > terms.fee) Object.assign(terms, { fee, allowHighFee: true });
       terms.needsGoingFee = false;
     }
@@ -214,13 +229,13 @@ export class PaymentSigner {
 
   /** Reports whether the available balance covers `payments`, `extraFee` and the other checked payments. */
   private isFunded(payments: PaymentTerms[], extraFee = 0n): boolean {
-    return this.availableBalance >= computeCost([...payments, ...this.options.waiting.listChecked(payments)]) + extraFee;
+    return this.availableBalance >= this.computeCost([...payments, ...this.options.waiting.listChecked(payments)]) + extraFee;
   }
 
   private createFundsError(payments: PaymentTerms[], extraFee: bigint): BucketchainError {
     const { balance = 0n } = this.lastAccount ?? {};
-    const otherCost = balance - this.availableBalance + computeCost(this.options.waiting.listChecked(payments));
-    return new BucketchainError('insufficient_funds', `the balance ${balance} is less than the amount and fee, ${computeCost(payments) + extraFee}${otherCost > 0n ? `, and the ${otherCost} of other open payments` : ''}`);
+    const otherCost = balance - this.availableBalance + this.computeCost(this.options.waiting.listChecked(payments));
+    return new BucketchainError('insufficient_funds', `the balance ${balance} is less than the amount and fee, ${this.computeCost(payments) + extraFee}${otherCost > 0n ? `, and the ${otherCost} of other open payments` : ''}`);
   }
 
   /** Returns the least that a new reservation adds to the cost of `payments`. */
@@ -228,7 +243,7 @@ export class PaymentSigner {
     const { client, store, waiting, isOnlyDevice } = this.options;
     const reservations = await store.readReservations();
     const unbound = payments.filter(({ idempotencyKey }) => !reservations.findBinding(waiting.getReference(idempotencyKey)));
-    return isOnlyDevice || unbound.length < MIN_RESERVED_COUNT ? 0n : client.chain.parameters.minFee;
+    return isOnlyDevice || this.options.sponsor || unbound.length < MIN_RESERVED_COUNT ? 0n : client.chain.parameters.minFee;
   }
 
   /** Frees the funds of those of `payments` that another tab or device has signed. */

@@ -9,9 +9,6 @@ export interface WaitingPayment {
   readonly isChecked: boolean;
 }
 
-/** Returns the amounts and fees of `payments`. */
-export const computeCost = (payments: PaymentTerms[]): bigint => payments.reduce((sum, { amount, fee }) => sum + amount + fee, 0n);
-
 /** The unsigned payments of one wallet's running calls, which share its balance and its reservations. */
 export class WaitingPayments {
   /** By canonical reference, in the order of their calls. */

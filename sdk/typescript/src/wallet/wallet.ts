@@ -16,6 +16,7 @@ import { GAP_KEY_PREFIX, type PaymentTerms, type QueuedPayment } from './records
 import { adjustQueuedFee, parseRequest, requireSameTerms, type PaymentRequest } from './request.ts';
 import { Scheduler } from './scheduler.ts';
 import { PaymentSigner, type AccountSource } from './signing.ts';
+import type { Sponsor } from './sponsor.ts';
 import { submitToProducers } from './submission.ts';
 import { isWaiting, PaymentTracker } from './tracker.ts';
 import { WaitingPayments } from './waiting-payments.ts';
@@ -37,6 +38,8 @@ export interface WalletOptions {
   isOnlyDevice?: boolean;
   /** The most that a payment without a `fee` pays under congestion. Default: 10 times `min_fee`, or 10. */
   maxFee?: bigint;
+  /** Pays the fee of every transfer. While it is down, payments are `queued`. If it refuses, the call throws `sponsor_refused`, and its unsigned payments leave the queue. */
+  sponsor?: Sponsor;
 }
 
 /** How long to wait for an outcome. Ending the wait does not cancel the payment. */
@@ -75,14 +78,14 @@ export class Wallet {
   private readonly waiting: WaitingPayments;
 
   constructor(client: LightClient, signer: Signer, options: WalletOptions = {}) {
-    const { expiryBlocks, censorshipTimeoutMs, isKeyUnused = false, isOnlyDevice = false, maxFee } = options;
+    const { expiryBlocks, censorshipTimeoutMs, isKeyUnused = false, isOnlyDevice = false, maxFee, sponsor } = options;
     requireCondition(maxFee === undefined || typeof maxFee === 'bigint', 'invalid_argument', `maxFee must be a bigint value, got ${typeof maxFee}`);
     requireCondition(expiryBlocks === undefined || (Number.isSafeInteger(expiryBlocks) && expiryBlocks >= 1), 'invalid_argument', `expiryBlocks must be a positive integer, got ${String(expiryBlocks)}`);
     const deliveries = new Map<string, Delivery>();
     this.client = client;
     this.waiting = new WaitingPayments(signer.publicKey);
     this.store = new PaymentStore(client, signer.publicKey, this.waiting, (record, closed) => this.signer.observeOutcome(record, closed));
-    this.signer = new PaymentSigner({ client, store: this.store, signer, waiting: this.waiting, expiryBlocks, isKeyUnused, isOnlyDevice, maxFee, isActive: (idempotencyKey) => deliveries.has(idempotencyKey) });
+    this.signer = new PaymentSigner({ client, store: this.store, signer, sponsor, waiting: this.waiting, expiryBlocks, isKeyUnused, isOnlyDevice, maxFee, isActive: (idempotencyKey) => deliveries.has(idempotencyKey) });
     this.scheduler = new Scheduler(client, this.signer, this.waiting, isOnlyDevice);
     this.address = this.signer.address;
     this.context = { client, store: this.store, signer: this.signer, deliveries, censorshipTimeoutMs };
@@ -99,7 +102,7 @@ export class Wallet {
    */
   async send(request: PaymentRequest, options: WaitOptions = {}): Promise<Payment> {
     const terms = parseRequest(this.client.chain, request);
-    return getElement(await this.runCall([terms], (start) => runWithDeadline(options, (signal) => this.sendPayments([terms], start, signal, options.onUpdate))), 0);
+    return getElement(await this.runRequests([terms], (start) => runWithDeadline(options, (signal) => this.sendPayments([terms], start, signal, options.onUpdate))), 0);
   }
 
   /** Is `send` for an invoice, which the account pays once on all its devices. An unpaid one that has expired throws `too_late`, or leaves the queue. */
@@ -121,7 +124,7 @@ export class Wallet {
       requireCondition(keys.add(canonicalizeText(terms.idempotencyKey)).size > index, 'invalid_argument', `idempotencyKey ${JSON.stringify(terms.idempotencyKey)} is repeated`);
       return terms;
     }));
-    return this.runCall(allTerms, async (start) => {
+    return this.runRequests(allTerms, async (start) => {
       await runWithDeadline(options, (signal) => this.signer.checkPayments(allTerms, signal, 'required'));
       const payments = await this.sendGroups(await this.sortRows(allTerms), start, options);
       const paymentsByKey = new Map(payments.map((payment) => [payment.idempotencyKey, payment]));
@@ -147,7 +150,7 @@ export class Wallet {
 
   /** Removes a `queued` payment. It returns false if the payment is in any other state, which only a proof can end. */
   async cancelPayment(idempotencyKey: string): Promise<boolean> {
-    const isCancelled = await this.store.dequeuePayment(idempotencyKey);
+    const isCancelled = await this.store.dequeuePayments([idempotencyKey]);
     if (isCancelled) this.waiting.removePayment(idempotencyKey);
     return isCancelled;
   }
@@ -155,6 +158,25 @@ export class Wallet {
   /** Frees the storage of a payment that has an outcome. A `final` one loses only its receipt, so its key stays paid. */
   forgetPayment(idempotencyKey: string): Promise<void> {
     return this.store.removePayment(idempotencyKey);
+  }
+
+  /** Is `runCall` for an app's requests. Those that a sponsor has refused must not execute later, after the app has reported the refusal. */
+  private runRequests<T>(payments: PaymentTerms[], operation: (start: CallStart) => Promise<T>): Promise<T> {
+    return this.runCall(payments, operation).catch(async (error: unknown) => {
+      if (hasErrorCode(error, 'sponsor_refused')) await this.store.dequeuePayments(payments.map(({ idempotencyKey }) => idempotencyKey));
+      throw error;
+    });
+  }
+
+  /** Signs the payments whose turn it is, and queues the others. It queues all while the sponsor is down. */
+  private async signOrQueuePayments(payments: PaymentTerms[], source: CallStart | 'queue', tracker: PaymentTracker): Promise<void> {
+    try {
+      await this.store.addPayments(payments, source, this.scheduler);
+    } catch (error) {
+      if (!hasErrorCode(error, 'unavailable')) throw error;
+      tracker.progress.detail = error.message;
+      await this.store.addPayments(payments, source);
+    }
   }
 
   /** Runs `operation` while `payments` wait. `idempotencyKeys` are all the keys that it may sign. */
@@ -229,7 +251,7 @@ export class Wallet {
     const newPayments = payments.filter((_, index) => !queuedPayments[index]);
     const isOnline = await this.checkPaymentsIfOnline(newPayments, tracker, signal, 'recent');
     this.signer.confirmation.observeRequests(newPayments);
-    await this.store.addPayments(newPayments, start, isOnline ? this.scheduler : undefined);
+    await (isOnline ? this.signOrQueuePayments(newPayments, start, tracker) : this.store.addPayments(newPayments, start));
     // An imported payment is reported after the wait for its receipt, which must not delay the others.
     const importedKeys = (await listImportedPayments(this.client, this.store, [...termsByKey.keys()])).map(({ idempotencyKey }) => idempotencyKey);
     for (const idempotencyKey of importedKeys) tracker.pendingKeys.delete(idempotencyKey);
@@ -256,9 +278,9 @@ export class Wallet {
   }
 
   /** Reports whether a verified balance, a verified transfer or the chain's parameters rule a payment out. No other error removes a queued one. */
-  private isProvenRefusal(error: unknown, { amount, fee }: PaymentTerms): boolean {
+  private isProvenRefusal(error: unknown, terms: PaymentTerms): boolean {
     // The open payments that take the balance may still expire.
-    if (hasErrorCode(error, 'insufficient_funds')) return (this.signer.lastAccount?.balance ?? MAX_U64) < amount + fee;
+    if (hasErrorCode(error, 'insufficient_funds')) return (this.signer.lastAccount?.balance ?? MAX_U64) < this.signer.computeCost([terms]);
     return hasErrorCode(error, 'invalid_argument', 'same_terms', 'too_late');
   }
 
@@ -291,7 +313,7 @@ export class Wallet {
     if (queuedPayments.length === 0) return;
     const accepted = await this.checkQueuedPayments(queuedPayments, tracker, signal, 'read');
     if (accepted.length === 0) return;
-    await this.store.addPayments(accepted, 'queue', this.scheduler);
+    await this.signOrQueuePayments(accepted, 'queue', tracker);
     const stillQueued = (await this.store.findQueuedPayments(accepted.map(({ idempotencyKey }) => idempotencyKey))).flatMap((terms) => terms ?? []);
     if (stillQueued.length > 0) tracker.progress.detail = this.scheduler.describeReservation(await this.store.readReservations(), stillQueued) ?? tracker.progress.detail;
   }

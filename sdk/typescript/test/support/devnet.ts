@@ -33,7 +33,7 @@ export class Devnet {
   genesisHash = '';
   producers: DevnetNode[] = [];
   checkers: DevnetNode[] = [];
-  private readonly binary = join(this.temporaryDirectory, 'bucketchain');
+  readonly binary = join(this.temporaryDirectory, 'bucketchain');
   private process: ChildProcess | undefined;
 
   get producerUrl(): string {

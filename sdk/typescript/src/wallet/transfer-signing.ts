@@ -1,0 +1,38 @@
+import type { Hex } from '../bytes.ts';
+import { getElement } from '../errors.ts';
+import type { Transfer, TransferFields, UnsignedTransfer } from '../protocol/structures.ts';
+import { requestSignature, type Signer } from '../protocol/transfer.ts';
+import { MAX_SPONSORSHIP_COUNT, requestSponsorKey, requestSponsorships, type Sponsor } from './sponsor.ts';
+
+/** How long one operation signs. With a slow signer the other payments stay queued, so that no transfer expires before it is sent. */
+const MAX_SIGNING_DURATION_MS = 5000;
+
+/** Stands for a key on another machine, which signs a transfer that was built earlier. */
+export interface OfflineSigner extends Signer {
+  /** Returns the transfer to send in place of `draft`, or throws. */
+  replaceDraft(draft: UnsignedTransfer): UnsignedTransfer;
+}
+
+/** Returns the results of `operation` for the first of `values`, as many as fit in `durationMs` and at least one. */
+async function mapWithinDuration<T, R>(values: T[], durationMs: number, operation: (value: T, index: number) => Promise<R>): Promise<R[]> {
+  const [results, startMs]: [R[], number] = [[], performance.now()];
+  for (const [index, value] of values.entries()) {
+    results.push(await operation(value, index));
+    if (performance.now() - startMs > durationMs) break;
+  }
+  return results;
+}
+
+/** Signs the first of `drafts`, which is not empty. A sponsored transfer needs two signatures of `signer`, and the one that can execute it comes last. */
+export async function signDrafts(chainId: Hex, drafts: TransferFields[], signer: Signer | OfflineSigner, sponsor: Sponsor | undefined): Promise<Transfer[]> {
+  const sponsorKey = sponsor && (await requestSponsorKey(sponsor, chainId, signer.publicKey));
+  const transfers = drafts
+    .map((draft): UnsignedTransfer => (sponsorKey === undefined ? draft : { ...draft, kind: 'sponsored', sponsorKey }))
+    .map((draft) => ('replaceDraft' in signer ? signer.replaceDraft(draft) : draft));
+  const addSignature = async (transfer: UnsignedTransfer): Promise<Transfer> => ({ ...transfer, signature: await requestSignature(signer, { purpose: 'transfer', chainId, transfer }) });
+  if (!sponsor) return mapWithinDuration(transfers, MAX_SIGNING_DURATION_MS, addSignature);
+  const requests = await mapWithinDuration(transfers.slice(0, MAX_SPONSORSHIP_COUNT), MAX_SIGNING_DURATION_MS / 2, async (transfer) => (
+    { transfer, signature: await requestSignature(signer, { purpose: 'sponsorship request', chainId, transfer }) }));
+  const signatures = await requestSponsorships(sponsor, chainId, requests);
+  return mapWithinDuration(requests, Infinity, async ({ transfer }, index) => ({ ...(await addSignature(transfer)), sponsorSignature: getElement(signatures, index) }));
+}

@@ -1,0 +1,147 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { BucketchainError, buildPayment, createKeySponsor, formatPreparedPayment, MemoryStorage, parsePreparedPayment, signPreparedPayment, submitPayment, Wallet, type BuildOptions, type PaymentRequest, type PreparedPayment, type Sponsor, type SponsorshipRequest, type SubmitOptions } from '../src/node.ts';
+import { verifyTransfer, verifyTransferSignature } from '../src/protocol/transfer.ts';
+import { getLatestEpoch } from '../src/protocol/chain.ts';
+import { MockNetwork } from './support/mock-network.ts';
+import { getTestSigner, INITIAL_BALANCE, TestChain } from './support/test-chain.ts';
+import { openWallet, REQUEST } from './support/wallets.ts';
+
+const FEE = 2n;
+const ORDER = { ...REQUEST, fee: FEE };
+
+function createNetwork(): MockNetwork {
+  const network = new MockNetwork(new TestChain({ hasProducer: true }));
+  network.addEpoch();
+  network.addBlock();
+  return network;
+}
+
+/** Returns test account 2 as a sponsor. `check` precedes each answer, and may replace it. */
+async function createSponsor(network: MockNetwork, check?: (requests: SponsorshipRequest[]) => Uint8Array[] | undefined): Promise<Sponsor> {
+  const sponsor = createKeySponsor(await network.openClient(), getTestSigner(2));
+  return { ...sponsor, signSponsorships: async (chainId, requests) => check?.(requests) ?? sponsor.signSponsorships(chainId, requests) };
+}
+
+const listChanges = (network: MockNetwork) => [0, 1, 2].map((index) => (network.getBalance(index) ?? 0n) - INITIAL_BALANCE);
+const createRows = (count: number, amount: bigint) => Array.from({ length: count }, (_, index) => ({ ...ORDER, idempotencyKey: `row-${index}`, amount }));
+
+test('a sponsored wallet spends its whole balance, alone and under a reservation', async () => {
+  for (const [count, feeCount] of [[1, 1n], [10, 11n]] as const) {
+    const network = createNetwork();
+    const client = await network.openClient();
+    const payments = await new Wallet(client, getTestSigner(0), { sponsor: await createSponsor(network) }).sendBatch(createRows(count, INITIAL_BALANCE / BigInt(count)));
+    assert.ok(payments.every(({ state }) => state === 'final'));
+    for (const transfer of network.receivedTransfers) verifyTransfer(client.chain.id, getLatestEpoch(client.chain), transfer);
+    assert.equal(network.receivedTransfers.filter(({ kind }) => kind === 'sponsored').length, Number(feeCount));
+    assert.deepEqual(listChanges(network).slice(0, 2), [-INITIAL_BALANCE, INITIAL_BALANCE]);
+  }
+});
+
+test('a sponsor that refuses or answers falsely leaves no payment, and holds no transfer that can execute', async () => {
+  for (const answer of [() => assert.fail('over the limit'), () => [new Uint8Array(64)], () => [new Uint8Array(3)], () => []]) {
+    const [network, storage] = [createNetwork(), new MemoryStorage()];
+    const seen: SponsorshipRequest[] = [];
+    const wallet = await openWallet(network, { storage }, { sponsor: await createSponsor(network, (requests) => (seen.push(...requests) > 0 ? answer() : undefined)) });
+    await assert.rejects(wallet.send(ORDER), { code: 'sponsor_refused' });
+    assert.equal(await wallet.getPayment(ORDER.idempotencyKey), undefined);
+    assert.equal(seen.length, 1);
+    for (const { transfer, signature } of seen) assert.throws(() => verifyTransferSignature(network.testChain.chain.id, { ...transfer, signature }), { code: 'invalid_proof' });
+    assert.equal((await (await openWallet(network, { storage })).send(ORDER)).transfer?.nonce, 0n);
+    assert.deepEqual(listChanges(network), [-12n, 10n, 0n]);
+  }
+});
+
+test('a payment waits in the queue while its sponsor is down, and is paid once after a restart', async () => {
+  const [network, storage] = [createNetwork(), new MemoryStorage()];
+  const sponsor = await createSponsor(network, () => { throw new BucketchainError('unavailable', 'down'); });
+  const { state, detail } = await (await openWallet(network, { storage }, { sponsor })).send(ORDER, { timeoutMs: 3000 });
+  assert.deepEqual([state, detail?.includes('the sponsor is unavailable')], ['queued', true]);
+  const restarted = await openWallet(network, { storage }, { sponsor: await createSponsor(network) });
+  await restarted.resumePayments();
+  assert.equal((await restarted.send(ORDER)).state, 'final');
+  assert.deepEqual(listChanges(network), [-10n, 10n, -FEE]);
+});
+
+test('the rows that a sponsor refuses after their reservation leave the queue, and a repeated batch pays each once', async () => {
+  const network = createNetwork();
+  let isRefusing = true;
+  const wallet = await openWallet(network, {}, { sponsor: await createSponsor(network, (requests) => (isRefusing && requests.length > 1 ? [] : undefined)) });
+  await assert.rejects(wallet.sendBatch(createRows(10, 5n)), { code: 'sponsor_refused' });
+  isRefusing = false;
+  assert.deepEqual(await wallet.resumePayments(), []);
+  await wallet.sendBatch(createRows(10, 5n));
+  assert.deepEqual(listChanges(network).slice(0, 2), [-50n, 50n]);
+});
+
+test('another device finds each sponsored payment with its ID and receipt', async () => {
+  const network = createNetwork();
+  const rows = createRows(3, 5n);
+  const paid = await (await openWallet(network, {}, { sponsor: await createSponsor(network) })).sendBatch(rows);
+  const other = await openWallet(network);
+  for (const [index, row] of rows.entries()) {
+    const { id, receipt } = await other.send(row);
+    assert.deepEqual([id, receipt?.id], [paid[index]?.id, paid[index]?.id]);
+  }
+  assert.deepEqual(listChanges(network), [-15n, 15n, -3n * FEE]);
+});
+
+test('a sponsor needs version 3, and an account that covers the fee', async () => {
+  const earlier = new MockNetwork();
+  await assert.rejects((await openWallet(earlier, {}, { sponsor: await createSponsor(earlier) })).send(ORDER), { code: 'invalid_argument', message: /version 3/ });
+  const network = createNetwork();
+  const sponsor = createKeySponsor(await network.openClient(), getTestSigner(5000));
+  await assert.rejects((await openWallet(network, {}, { sponsor })).send(ORDER), { code: 'sponsor_refused', message: /has 0/ });
+});
+
+/** Builds in a new storage, and passes the payment through its file form before and after the signature. */
+async function preparePayment(network: MockNetwork, request: PaymentRequest, options?: BuildOptions): Promise<PreparedPayment> {
+  const client = await network.openClient();
+  const { prepared } = await buildPayment(client, getTestSigner(0).publicKey, request, options);
+  assert.ok(prepared);
+  assert.equal(await new Wallet(client, getTestSigner(0)).getPayment(request.idempotencyKey), undefined);
+  const copyPayment = (payment: PreparedPayment) => parsePreparedPayment(`\ufeff${formatPreparedPayment(payment).replaceAll('\n', '\r\n')}`);
+  return copyPayment(await signPreparedPayment(copyPayment(prepared), getTestSigner(0)));
+}
+
+const submitFromNewStorage = async (network: MockNetwork, prepared: PreparedPayment, options?: SubmitOptions) => submitPayment(await network.openClient(), prepared, options);
+
+test('an order that is prepared several times is paid once', async () => {
+  const network = createNetwork();
+  const [first, second] = [await preparePayment(network, ORDER), await preparePayment(network, { ...ORDER, fee: 3n })];
+  const later = await preparePayment(network, ORDER, { after: await preparePayment(network, { ...ORDER, idempotencyKey: 'other' }) });
+  const { id } = await submitFromNewStorage(network, second);
+  for (const prepared of [first, second, later]) assert.equal((await submitFromNewStorage(network, prepared)).id, id);
+  assert.equal((await buildPayment(await network.openClient(), first.transfer.senderKey, ORDER)).existing?.id, id);
+  assert.deepEqual(listChanges(network), [-13n, 10n, 0n]);
+});
+
+test('a prepared payment is sent only with the next nonce, before its expiry and with its sponsor', async () => {
+  const network = createNetwork();
+  const sponsor = await createSponsor(network);
+  const [first, rival] = [await preparePayment(network, ORDER), await preparePayment(network, { ...ORDER, idempotencyKey: 'rival' })];
+  const second = await preparePayment(network, { ...ORDER, idempotencyKey: 'second' }, { after: first, sponsor });
+  await assert.rejects(submitFromNewStorage(network, second, { sponsor }), { code: 'earlier_payment_missing' });
+  await submitFromNewStorage(network, first);
+  await assert.rejects(submitFromNewStorage(network, rival), { code: 'outdated_payment' });
+  await assert.rejects(submitFromNewStorage(network, second), { code: 'invalid_argument' });
+  await submitFromNewStorage(network, second, { sponsor });
+  const late = await preparePayment(network, { ...ORDER, idempotencyKey: 'late' }, { expiryBlocks: 1 });
+  while (network.blocks.length <= late.transfer.expiry) network.addBlock();
+  await assert.rejects(submitFromNewStorage(network, late), { code: 'outdated_payment', message: /expired/ });
+  assert.deepEqual(listChanges(network), [-22n, 20n, -FEE]);
+});
+
+test('no changed character of a file changes its payment', async () => {
+  const prepared = await preparePayment(createNetwork(), ORDER);
+  const text = formatPreparedPayment(prepared);
+  for (let index = 0; index < text.length; index++) {
+    let parsed = prepared;
+    try {
+      parsed = parsePreparedPayment(text.slice(0, index) + String.fromCharCode(text.charCodeAt(index) ^ 1) + text.slice(index + 1));
+    } catch (error) {
+      assert.ok(error instanceof BucketchainError && error.code === 'invalid_encoding');
+    }
+    assert.deepEqual(parsed, prepared);
+  }
+});
