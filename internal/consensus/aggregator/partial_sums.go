@@ -44,8 +44,11 @@ func (c *Collector) AddPartialSum(sum HostSignature) {
 }
 
 // VerifyPending verifies what has arrived although it is no quorum, so that an invalid sum stops covering its hosts.
-func (c *Collector) VerifyPending() {
-	if !c.group.isClosed {
-		c.group.flush()
+// It returns false if some of that must wait for a running verification.
+func (c *Collector) VerifyPending() (hasStarted bool) {
+	if c.group.isClosed {
+		return true
 	}
+	c.group.flush()
+	return len(c.group.pendingSlots) == 0
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -18,6 +19,8 @@ const (
 	maxDirectLeafCount = 512
 	// maxPartialSumCount bounds the sums of one message from one sender in a round, since each can cost a verification.
 	maxPartialSumCount = 3
+	// verificationDelay is the longest that an unverified sum keeps its hosts from counting as missing, while the workers keep up.
+	verificationDelay = 50 * time.Millisecond
 	// roundLifetime is the time for which both ends keep a round.
 	roundLifetime = 6 * time.Second
 
@@ -220,18 +223,26 @@ func (m *Messenger) CollectSignatures(query SignatureQuery) *Collection {
 }
 
 func (s *Signatures) startRound(m *Messenger, attempt int) wire.SumRoute {
-	if s.hasPartialSums {
-		s.collector.VerifyPending()
-	}
 	route := m.SelectRoute(s.epoch, attempt, s.IsMissing)
 	m.RequestSums(SumQuery{
 		Epoch: s.epoch, Subject: sha256.Sum256(s.message), Route: route, IsMissing: s.IsMissing,
 		OnSum: func(message, details []byte, sum aggregator.HostSignature) {
 			if sum.Round = attempt; bytes.Equal(message, s.message) && len(details) == 0 {
-				s.hasPartialSums = true
 				s.collector.AddPartialSum(sum)
+				s.scheduleVerification(m.loop)
 			}
 		},
 	})
 	return route
+}
+
+func (s *Signatures) scheduleVerification(loop eventloop.Loop) {
+	if !s.isVerificationScheduled {
+		s.isVerificationScheduled = true
+		loop.After(verificationDelay, func() {
+			if s.isVerificationScheduled = false; !s.collector.VerifyPending() {
+				s.scheduleVerification(loop)
+			}
+		})
+	}
 }

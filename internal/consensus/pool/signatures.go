@@ -10,11 +10,10 @@ import (
 // Signatures is the tally of hosts' signatures of one message: void votes, list acknowledgements or list confirmations.
 // It verifies them in batches, and only once they claim a pool quorum.
 type Signatures struct {
-	epoch     *membership.Epoch
-	collector *aggregator.Collector
-	message   []byte
-	// hasPartialSums is set by the first one.
-	hasPartialSums bool
+	epoch                   *membership.Epoch
+	collector               *aggregator.Collector
+	message                 []byte
+	isVerificationScheduled bool
 }
 
 // NewSignatures returns a tally that calls onQuorum once, with a valid signature, and never from within AddSignature.

@@ -17,7 +17,9 @@ const (
 	linkForwardRate     = 48 << 20
 	// forwardBurstSize fits one list proposal for each of 1,000 mesh hosts. A link's is twice that.
 	forwardBurstSize = 32 << 20
-	maxBudgetCount   = 16384
+	// The bursts grow by that for every nodesPerBurst nodes, because a pinned host sends a list's four broadcasts to a quarter of the leaves.
+	nodesPerBurst  = 8192
+	maxBudgetCount = 16384
 
 	anyOrigin wire.Peer = -1
 )
@@ -49,6 +51,7 @@ func (r *receiver) chargeForwarding(source flow, size int, now time.Time) bool {
 	if r.options.Directory.IsProducer(source.origin) {
 		originRate = producerForwardRate
 	}
-	return r.forwardedBytes.getLimiter(source, originRate, forwardBurstSize).AllowN(now, size) &&
-		r.forwardedBytes.getLimiter(flow{source.sender, anyOrigin}, linkForwardRate, 2*forwardBurstSize).AllowN(now, size)
+	burstSize := forwardBurstSize * (1 + r.options.Directory.CountMembers()/nodesPerBurst)
+	return r.forwardedBytes.getLimiter(source, originRate, burstSize).AllowN(now, size) &&
+		r.forwardedBytes.getLimiter(flow{source.sender, anyOrigin}, linkForwardRate, 2*burstSize).AllowN(now, size)
 }

@@ -107,6 +107,13 @@ func (r *scaleRun) corruptMeshHosts() {
 	clear(r.isFaulty)
 }
 
+// isolatePinnedHosts makes the other mesh hosts forward no host's envelope, and corrupt their sums. They still serve blocks.
+func (r *scaleRun) isolatePinnedHosts() {
+	r.areUnpinnedHostsCensoring = true
+	r.requestLists()
+	r.areUnpinnedHostsCensoring = false
+}
+
 // restartSomeHosts restarts 1% of the hosts a minute for 6 s, and at least 10. A tenth of them lose their disk, and one is a mesh host.
 func (r *scaleRun) restartSomeHosts() {
 	const duration = 6 * time.Second
@@ -149,7 +156,8 @@ func TestWholeHostsSurviveFaults(t *testing.T) {
 		name string
 		run  func()
 	}{
-		{"lists", r.requestLists}, {"void", r.voidInvalidBucket}, {"restart-some", r.restartSomeHosts}, {"faulty-mesh", r.corruptMeshHosts}, {"restart-all", r.restartAllNodes},
+		{"lists", r.requestLists}, {"void", r.voidInvalidBucket}, {"restart-some", r.restartSomeHosts}, {"faulty-mesh", r.corruptMeshHosts},
+		{"only-pinned", r.isolatePinnedHosts}, {"restart-all", r.restartAllNodes},
 	} {
 		if regexp.MustCompile(*scalePhasesFlag).MatchString(phase.name) {
 			t.Log("phase", phase.name)

@@ -51,8 +51,8 @@ type scaleNetwork struct {
 	producers  []*producer.Producer
 	committees map[protocol.Hash]*protocol.Committees
 	// isFaulty is indexed by peer.
-	isFaulty              []bool
-	areProducersCensoring bool
+	isFaulty                                         []bool
+	areProducersCensoring, areUnpinnedHostsCensoring bool
 	// The producers apply forgery to the next block with a transfer, whose height is forgedHeight.
 	forgery                               *byzantine.Forgery
 	forgedHeight, voidHeight, finalHeight uint64
@@ -207,6 +207,9 @@ func (l scaleLinks) Send(message wire.Message, peers ...wire.Peer) {
 	if void, isVoid := message.(*wire.Void); isVoid {
 		l.voidHeight = void.Certificate.Height
 	}
+	if l.isCensoringHost() && isForwardedHostEnvelope(l.self, message) {
+		return
+	}
 	isCensored, size := l.areProducersCensoring && l.self < scaleProducerCount && isAboutLists(message), 0
 	for _, peer := range peers {
 		if !l.IsConnected(peer) || isCensored && peer >= scaleProducerCount {
@@ -226,6 +229,15 @@ func (l scaleLinks) Send(message wire.Message, peers ...wire.Peer) {
 			handler.HandleMessage(l.self, message)
 		})
 	}
+}
+
+func (l scaleLinks) isCensoringHost() bool {
+	return l.areUnpinnedHostsCensoring && l.self >= scaleProducerCount && l.self < l.meshSize && !slices.Contains(l.overlay.ListPinnedHosts(), l.self)
+}
+
+func isForwardedHostEnvelope(sender wire.Peer, message wire.Message) bool {
+	envelope, isEnvelope := message.(*wire.Envelope)
+	return isEnvelope && envelope.Origin >= scaleProducerCount && envelope.Origin != uint32(sender)
 }
 
 // isAboutLists also holds for every envelope of a host.
@@ -261,7 +273,7 @@ type sumCorruptingNetwork struct {
 }
 
 func (n sumCorruptingNetwork) Send(message wire.Message, peers ...wire.Peer) {
-	if _, isSum := message.(*wire.PartialSum); isSum && n.links.isFaulty[n.links.self] {
+	if _, isSum := message.(*wire.PartialSum); isSum && (n.links.isFaulty[n.links.self] || n.links.isCensoringHost()) {
 		message = byzantine.CorruptMessage(message, encodeScalar(1), n.links.scheduler.Random())
 	}
 	n.Network.Send(message, peers...)
