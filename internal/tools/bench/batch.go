@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -41,6 +42,9 @@ type openTransfer struct {
 	// isCounted is set once the transfer counts as refused or timed out. It is still resent, because every later
 	// transfer of its sender waits for its nonce. Until then it holds one count of runner.uncounted.
 	isCounted bool
+	// wasRefused is set at the first refusal. admissionOffset is the time of the first admission, or 0.
+	wasRefused      bool
+	admissionOffset time.Duration
 	// isBlocked marks a transfer whose resend lacked an earlier nonce.
 	isBlocked bool
 }
@@ -207,9 +211,15 @@ func (b *batch) submitTransfers(ctx context.Context) time.Duration {
 // queues, and counts and removes those that enough producers refused permanently.
 func (b *batch) applyRefusals(refusals []*api.Error) {
 	var refused []openTransfer
-	remaining, refuserLimit := b.transfers[:0], min(refusalLimit, len(b.nodes.listTargets()))
+	var firstRefusals []time.Duration
+	remaining, refuserLimit, elapsed := b.transfers[:0], min(refusalLimit, len(b.nodes.listTargets())), time.Since(b.recorder.startTime)
 	for index, transfer := range b.transfers {
 		refusal := refusals[index]
+		if refusal == nil {
+			transfer.admissionOffset = cmp.Or(transfer.admissionOffset, elapsed)
+		} else if !transfer.wasRefused {
+			transfer.wasRefused, firstRefusals = true, append(firstRefusals, transfer.offset)
+		}
 		if transfer.refusal, transfer.mayBePending = "", transfer.mayBePending || refusal == nil; refusal != nil {
 			transfer.refusal, transfer.isBlocked = refusal.Code, b.isResend && refusal.Cause == api.CauseNonceGap
 			// A conflicting transfer may be evicted, an unknown sender may yet be funded, and another producer may have a pruned receipt.
@@ -230,6 +240,7 @@ func (b *batch) applyRefusals(refusals []*api.Error) {
 			remaining = append(remaining, transfer)
 		}
 	}
+	b.recorder.recordRefusals(firstRefusals...)
 	b.countFailures(refused)
 	b.transfers = remaining
 }
@@ -266,6 +277,7 @@ func (b *batch) applyResults(ctx context.Context, list *api.TransactionList) err
 		}
 	}
 	b.recorder.recordReceipts(b.transfers, receipts)
+	b.recorder.recordAdmittedDelays(b.transfers, receipts)
 	remaining, finishedCount := b.transfers[:0], 0
 	for index, transfer := range b.transfers {
 		if receipt := receipts[index]; receipt == nil || receipt.Proof.Result == protocol.ResultSkipped {

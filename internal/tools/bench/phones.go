@@ -101,7 +101,14 @@ func (r *runner) attemptDelivery(ctx context.Context, deadline time.Time, transf
 	recordReceipt := func(receipt *client.Receipt) { r.recorder.recordReceipts(transfers, []*client.Receipt{receipt}) }
 	phone := &Phone{Verifier: r.verifier, base: r.phoneClient}
 	phone.OnList = func(list *protocol.InclusionList) { r.History.RecordList(transfer.id, list) }
-	phone.OnSkipped, phone.OnError = recordReceipt, r.recorder.recordWrongAnswer
+	var wasRefused atomic.Bool
+	wasRefused.Store(transfer.wasRefused)
+	defer func() { transfer.wasRefused = wasRefused.Load() }()
+	phone.OnSkipped, phone.OnError = recordReceipt, func(err error) {
+		if r.recorder.recordWrongAnswer(err); client.GetErrorCode(err) != "" && !wasRefused.Swap(true) {
+			r.recorder.recordRefusals(transfer.offset)
+		}
+	}
 	_ = protocol.Decode(transfer.encoded, &phone.Transfer) // the encoding is the generator's own
 	ctx, suspend := context.WithDeadline(ctx, deadline)
 	defer suspend()

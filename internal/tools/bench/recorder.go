@@ -94,6 +94,28 @@ func (r *recorder) recordAdmission(duration time.Duration) {
 	r.samples.Admission.Add(duration)
 }
 
+// recordRefusals takes the offsets of transfers that have just got their first refusal.
+func (r *recorder) recordRefusals(offsets ...time.Duration) {
+	elapsed := time.Since(r.startTime)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, offset := range offsets {
+		r.samples.Refusal.Add(elapsed - offset)
+	}
+}
+
+// recordAdmittedDelays takes the transfers and receipts of recordReceipts.
+func (r *recorder) recordAdmittedDelays(transfers []openTransfer, receipts []*client.Receipt) {
+	elapsed := time.Since(r.startTime)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index, receipt := range receipts {
+		if receipt != nil {
+			r.samples.Admitted.Add(elapsed - transfers[index].admissionOffset)
+		}
+	}
+}
+
 func (r *recorder) recordSubmissions(transfers []openTransfer) {
 	now := time.Now()
 	if r.options.History != nil {

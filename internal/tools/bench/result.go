@@ -49,6 +49,8 @@ type Result struct {
 	FinalPerSecond   float64 `json:"final_per_second"`
 	ReceiptMS        Summary `json:"receipt_ms"`
 	NotificationMS   Summary `json:"notification_ms,omitzero"`
+	RefusalMS        Summary `json:"refusal_ms,omitzero"`
+	AdmittedMS       Summary `json:"admitted_ms,omitzero"`
 	WorstWindowP99MS float64 `json:"worst_window_p99_ms"`
 	MaxBlockGapMS    float64 `json:"max_block_gap_ms"`
 	SendLagMS        Summary `json:"send_lag_ms"`
@@ -69,6 +71,7 @@ func (s *Samples) Summarize() *Result {
 		result.WorstWindowP99MS = max(result.WorstWindowP99MS, result.WindowP99MS[index])
 	}
 	result.ReceiptMS, result.NotificationMS = receipts.Summarize(), s.Notification.Summarize()
+	result.RefusalMS, result.AdmittedMS = s.Refusal.Summarize(), s.Admitted.Summarize()
 	// A network that keeps up delivers the receipts over the load's own duration, and one that does not takes longer.
 	// The floor of one second gives a meaning to a burst whose receipts all arrive together.
 	seconds := float64(max(s.DurationUS, s.LastReceiptUS-s.FirstReceiptUS, 1e6)) / 1e6
@@ -108,6 +111,12 @@ func (r *Result) WriteText(writer io.Writer) {
 	writeRow("send to receipt", r.ReceiptMS, nil)
 	if r.NotificationMS.Max > 0 {
 		writeRow("notification", r.NotificationMS, nil)
+	}
+	if r.RefusalMS.Max > 0 {
+		writeRow("first refusal", r.RefusalMS, nil)
+	}
+	if r.RefusalMS.Max > 0 && r.AdmittedMS.Max > 0 {
+		writeRow("after admission", r.AdmittedMS, nil)
 	}
 	writeRow("finality", r.FinalityMS, nil)
 	writeRow("send lag", r.SendLagMS, nil)

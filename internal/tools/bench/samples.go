@@ -30,6 +30,9 @@ type Samples struct {
 	SendLag      Histogram   `json:"send_lag"`
 	Admission    Histogram   `json:"admission"`
 	Notification Histogram   `json:"notification"`
+	// Refusal runs from a transfer's scheduled time to its first refusal, and Admitted from its first admission to its receipt.
+	Refusal  Histogram `json:"refusal"`
+	Admitted Histogram `json:"admitted"`
 	// Delivery runs from the generator's first verified certificate of a block to each of its verified receipts.
 	Delivery Histogram `json:"delivery"`
 }
@@ -100,6 +103,8 @@ func MergeSamples(parts []*Samples) (*Samples, error) {
 		merged.SendLag.Merge(&part.SendLag)
 		merged.Admission.Merge(&part.Admission)
 		merged.Notification.Merge(&part.Notification)
+		merged.Refusal.Merge(&part.Refusal)
+		merged.Admitted.Merge(&part.Admitted)
 		merged.Delivery.Merge(&part.Delivery)
 		if part.TimedBlockCount > merged.TimedBlockCount {
 			merged.NodeMeasurements = part.NodeMeasurements
