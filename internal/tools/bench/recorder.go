@@ -21,8 +21,9 @@ const (
 // recorder turns the events of a run into its samples, history and hook calls. It is safe for concurrent use.
 type recorder struct {
 	options *Options
-	// startTime is set before the first submission.
+	// startTime and the load's duration are set before the first submission.
 	startTime time.Time
+	duration  time.Duration
 
 	mutex   sync.Mutex
 	samples Samples
@@ -164,12 +165,18 @@ func (r *recorder) recordReceipts(transfers []openTransfer, receipts []*client.R
 
 // recordFailures counts transfers as refused if their latest answer was a refusal, and otherwise as timed out.
 func (r *recorder) recordFailures(transfers []openTransfer) {
-	now := time.Now()
+	now, unansweredCount := time.Now(), uint64(0)
 	records, outcomes := make([]history.Record, len(transfers)), make([]TransferOutcome, len(transfers))
 	for index, transfer := range transfers {
 		records[index].Outcome = &history.Outcome{ID: transfer.id, Status: transfer.getFailureStatus(), TimeUS: now.UnixMicro(), Code: transfer.refusal}
 		outcomes[index] = TransferOutcome{ID: transfer.id, Status: transfer.getFailureStatus(), ScheduledTime: r.startTime.Add(transfer.offset), EndTime: now}
+		if !transfer.wasRefused && transfer.refusal == "" {
+			unansweredCount++
+		}
 	}
+	r.mutex.Lock()
+	r.samples.Unanswered += unansweredCount
+	r.mutex.Unlock()
 	r.countOutcomes(outcomes)
 	r.options.History.Write(records...)
 }
@@ -189,6 +196,9 @@ func (r *recorder) countOutcomes(outcomes []TransferOutcome) {
 			samples.Failed++
 		}
 		if outcome.Number > 0 {
+			if offset := outcome.EndTime.Sub(r.startTime); offset >= r.duration/3 && offset < r.duration {
+				samples.LoadReceiptCount++
+			}
 			samples.includeReceiptTimes(outcome.EndTime.UnixMicro(), outcome.EndTime.UnixMicro())
 			samples.Delivery.Add(outcome.EndTime.Sub(r.observations[outcome.Number%observationWindowSize].time))
 		}

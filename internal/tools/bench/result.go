@@ -17,6 +17,10 @@ type Counts struct {
 	Failed   uint64 `json:"failed"`
 	Refused  uint64 `json:"refused"`
 	TimedOut uint64 `json:"timed_out"`
+	// Unanswered is the part of TimedOut that never got a refusal.
+	Unanswered uint64 `json:"unanswered"`
+	// LoadReceiptCount counts the timely receipts that arrived in the last two thirds of the load's duration.
+	LoadReceiptCount uint64 `json:"load_receipt_count"`
 	// RequestCount counts the submission requests, resends included. With phones it counts every request.
 	RequestCount uint64 `json:"request_count"`
 	// SuspensionCount counts how often the generator suspended a phone for lack of descriptors.
@@ -35,6 +39,8 @@ func (c *Counts) addCounts(other *Counts) {
 	c.Failed += other.Failed
 	c.Refused += other.Refused
 	c.TimedOut += other.TimedOut
+	c.Unanswered += other.Unanswered
+	c.LoadReceiptCount += other.LoadReceiptCount
 	c.RequestCount += other.RequestCount
 	c.SuspensionCount += other.SuspensionCount
 	c.MissedNotifications += other.MissedNotifications

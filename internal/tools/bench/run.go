@@ -77,7 +77,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	}
 	r.requestSlots = semaphore.NewWeighted(int64(connectionLimit))
 	r.answerTimer, r.receiptTimer = client.NewHedgeTimers(r.Chain, 0)
-	r.recorder = &recorder{options: &r.Options}
+	r.recorder = &recorder{options: &r.Options, duration: traffic.duration}
 	r.verifier = client.NewVerifier(r.Chain, r.recorder.recordCertificate)
 
 	// No goroutine writes to the history or calls a hook after stopBackground.
