@@ -39,6 +39,8 @@ type capacityEstimator struct {
 	interval, period time.Duration
 	depth            int
 	drain            drainMeter
+	// maxCapacity is what the full blocks of one period hold.
+	maxCapacity int
 
 	capacity int
 	// upperBound is that of the last block, and provenCapacity is its lower bound within its parent's upper bound.
@@ -50,9 +52,11 @@ type capacityEstimator struct {
 	stageTime                 time.Duration
 }
 
-func newCapacityEstimator(parameters *protocol.Parameters) capacityEstimator {
+// newCapacityEstimator takes the most transfers that fit in a block.
+func newCapacityEstimator(parameters *protocol.Parameters, fullBlockSize int) capacityEstimator {
 	e := capacityEstimator{interval: parameters.BlockInterval(), period: max(parameters.BlockInterval(), minPeriod), depth: int(parameters.GetDepth())}
 	e.capacity, e.drain = e.getAssumedCapacity(), drainMeter{targetDelay: time.Duration(e.depth+1) * e.period, minLimit: (e.depth + 1) * minCapacity, depth: e.depth}
+	e.maxCapacity = max(int(float64(fullBlockSize)*e.period.Seconds()/e.interval.Seconds()), minCapacity)
 	return e
 }
 
@@ -115,7 +119,7 @@ func (e *capacityEstimator) getBlockLimit(verifiedCount, incomingCount int) int 
 		limit = max(int(e.provenCapacity), minCapacity)
 	}
 	// The blocks in flight share the backlog. That still lets the final rate rise.
-	return e.drain.applyLimit(limit, e.depth)
+	return e.drain.applyLimit(min(limit, e.maxCapacity), e.depth)
 }
 
 // getBacklogLimit covers the blocks in flight and the next one. Its arguments are those of getBlockLimit.

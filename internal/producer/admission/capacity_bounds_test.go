@@ -14,7 +14,7 @@ type blockSequence struct {
 }
 
 func newBlockSequence() *blockSequence {
-	return &blockSequence{newCapacityEstimator(&protocol.Parameters{BlockIntervalMS: 1000, PipelineDepth: 1}), time.Unix(1e9, 0)}
+	return &blockSequence{newCapacityEstimator(&protocol.Parameters{BlockIntervalMS: 1000, PipelineDepth: 1}, protocol.MaxBlockTransactionsLimit), time.Unix(1e9, 0)}
 }
 
 // runBlock returns the block's duration.
@@ -62,5 +62,15 @@ func TestLowCapacityLastsForOneMinuteOfSmallBlocks(t *testing.T) {
 	}
 	if s.runBlock(100, 100*time.Microsecond); s.capacity != assumedRate {
 		t.Errorf("capacity after a minute is %d, expected %d", s.capacity, assumedRate)
+	}
+}
+
+func TestBacklogHoldsNoMoreFullBlocksThanTheTargetDelay(t *testing.T) {
+	const fullBlockSize = 30_720
+	for intervalMS, expected := range map[uint32]int{1000: 3 * fullBlockSize, 500: 3 * fullBlockSize * 3 / 2, 100: 3 * assumedRate * 3 / 4} {
+		e := newCapacityEstimator(&protocol.Parameters{BlockIntervalMS: intervalMS, PipelineDepth: 2}, fullBlockSize)
+		if limit := e.getBacklogLimit(0, 0); limit != expected {
+			t.Errorf("interval %d ms: the backlog limit is %d, expected %d", intervalMS, limit, expected)
+		}
 	}
 }

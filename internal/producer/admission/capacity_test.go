@@ -42,7 +42,7 @@ type modelResult struct {
 
 func newNetworkModel(interval time.Duration, depth int, latency, transferDuration time.Duration) *networkModel {
 	parameters := protocol.Parameters{BlockIntervalMS: uint32(interval.Milliseconds()), PipelineDepth: uint32(depth)}
-	return &networkModel{capacityEstimator: newCapacityEstimator(&parameters), latency: latency, certification: stageCost{0, transferDuration}}
+	return &networkModel{capacityEstimator: newCapacityEstimator(&parameters, protocol.MaxBlockTransactionsLimit), latency: latency, certification: stageCost{0, transferDuration}}
 }
 
 // offerLoad submits rate transfers a second for duration. A refused transfer is not sent again.

@@ -15,6 +15,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/producer/mempool"
+	"github.com/sitarapay/bucketchain/internal/producer/proposal"
 )
 
 // Options holds a Controller's dependencies.
@@ -70,13 +71,14 @@ type peerState struct {
 
 // New returns a Controller with an empty mempool.
 func New(options Options) *Controller {
-	poolConfig := mempool.NewConfig(int(options.GetCurrentEpoch().MaxBlockTransactions))
+	parameters := &options.GetCurrentEpoch().Parameters
+	poolConfig := mempool.NewConfig(int(parameters.MaxBlockTransactions))
 	if options.MempoolTransfers > 0 {
 		poolConfig = mempool.NewConfig((options.MempoolTransfers + 2) / 3)
 	}
 	c := &Controller{
 		Options: options, Pool: mempool.New(poolConfig, options.Ledger, mempool.NewHead(&options.Ledger.Store.GetHead().Header)),
-		recipients: options.Producers, peers: make([]peerState, options.Directory.CountMembers()), estimator: newCapacityEstimator(&options.GetCurrentEpoch().Parameters),
+		recipients: options.Producers, peers: make([]peerState, options.Directory.CountMembers()), estimator: newCapacityEstimator(parameters, proposal.CountFullBlock(parameters)),
 		admittedTransfers: options.NewCounter("admitted_transfers", "Submitted transfers that entered the mempool."),
 		refusedTransfers:  options.NewCounter("refused_transfers", "Submitted transfers that were refused."),
 		droppedTransfers:  options.NewCounter("dropped_forwarded_transfers", "Forwarded transfers that were dropped before verification."),

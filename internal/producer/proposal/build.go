@@ -51,6 +51,11 @@ func (s *Candidates) Build(timestampMS uint64, named *protocol.Certificate, list
 	}, 0)
 }
 
+// CountFullBlock returns the most transfers that a leader selects.
+func CountFullBlock(parameters *protocol.Parameters) int {
+	return min(computeSelectionLimit(parameters, 0, 0), int(parameters.MaxBlockTransactions))
+}
+
 // computeSelectionLimit returns the count of other transfers that fit behind listedCount listed ones: typical transfers at
 // first, worst-case ones after a failed build, and finally none.
 func computeSelectionLimit(parameters *protocol.Parameters, listedCount, failureCount int) int {
