@@ -77,6 +77,9 @@ type Error struct {
 	ExpectedNonce string `json:"expected_nonce,omitempty" pattern:"^[0-9]{1,20}$" doc:"With the cause nonce_gap, the sender's lowest nonce that is neither final nor pending."`
 }
 
+// MaxRetryDelay is the longest retry delay that a node names, and that a client grants one endpoint.
+const MaxRetryDelay = 10 * time.Second
+
 // RefusalCause names the limit behind a retryable error.
 type RefusalCause string
 

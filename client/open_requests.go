@@ -54,7 +54,7 @@ func (o *openRequests) addRequest(producer *Endpoint, dueTime time.Time) *openRe
 // endRequest keeps the Retry-After of err, which the backoff does not see if the request was overdue.
 func (o *openRequests) endRequest(request *openRequest, err error) {
 	o.update(func() {
-		request.hasEnded, request.isHeld, request.dueTime = true, false, time.Now().Add(min(getRetryAfter(err), maxRetryDelay))
+		request.hasEnded, request.isHeld, request.dueTime = true, false, time.Now().Add(min(getRetryAfter(err), api.MaxRetryDelay))
 		o.wasOverloaded = GetErrorCode(err) == api.CodeOverloaded
 	})
 }

@@ -11,7 +11,10 @@ const clientShareFactor = 7
 // identifyClient returns the IPv4 address or IPv6 /64 prefix of remoteAddress. A port or a header would cost a caller nothing to vary.
 func identifyClient(remoteAddress string) netip.Prefix {
 	remote, _ := netip.ParseAddrPort(remoteAddress)
-	address := remote.Addr().Unmap()
+	return getClientPrefix(remote.Addr().Unmap())
+}
+
+func getClientPrefix(address netip.Addr) netip.Prefix {
 	return netip.PrefixFrom(address, min(64, address.BitLen())).Masked()
 }
 

@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"cmp"
-	"net"
 	"net/http"
 	"runtime"
 	"time"
@@ -11,16 +10,6 @@ import (
 	"github.com/sitarapay/bucketchain/internal/serving/service"
 	"github.com/sitarapay/bucketchain/protocol"
 )
-
-// yieldingListener gives a host's votes priority over its clients. Go schedules in round-robin order, so a bucket's
-// verification would get one time slice for every few hundred requests. With a yield before each connection and each
-// list request, it gets one for each, and the others wait in the kernel or for a worker (journal/inclusion-lists.md).
-type yieldingListener struct{ net.Listener }
-
-func (l yieldingListener) Accept() (net.Conn, error) {
-	runtime.Gosched()
-	return l.Listener.Accept()
-}
 
 func (s *Server) submitForInclusion(_ http.ResponseWriter, request *http.Request) (response, error) {
 	timeout, err := parseTimeout(request)
@@ -41,7 +30,7 @@ func (s *Server) submitForInclusion(_ http.ResponseWriter, request *http.Request
 			return err
 		}
 		return s.verifications.run(request.Context(), func() (err error) {
-			runtime.Gosched() // See yieldingListener.
+			runtime.Gosched() // See limitedListener.isYielding.
 			id, err = s.checker.SubmitForInclusion(&transfer, funds, client)
 			return err
 		})

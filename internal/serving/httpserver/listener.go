@@ -10,9 +10,9 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,18 +42,20 @@ func encodeRefusal(refusal *api.Error, hasCORS bool) []byte {
 // first byte has arrived. Until then the connection is idle. net/http would start read_timeout_ms at once, and so cut off a request on a connection that
 // a client's pool opened in advance.
 type limitedListener struct {
-	net.Listener
+	*socketListener
 	connections  *fairSemaphore
 	arrivals     *arrivalQueue
 	idle         *idleConnections
 	refusalCount prometheus.Counter
-	// limitRefusal and delayRefusal are results of encodeRefusal.
-	limitRefusal, delayRefusal []byte
+	// responses holds the results of encodeRefusal. It is empty with TLS, whose handshake would cost more than the request.
+	responses map[*api.Error][]byte
 	// allowedClients is empty to allow all.
 	allowedClients []netip.Prefix
-	// isPlaintext allows an HTTP response to a refused connection.
-	isPlaintext bool
-	ready       chan acceptResult
+	// isYielding gives a host's votes priority over its clients. Go schedules in round-robin order, so a bucket's
+	// verification would get one time slice for every few hundred requests. With a yield before each connection and each
+	// list request, it gets one for each, and the others wait in the kernel or for a worker (journal/inclusion-lists.md).
+	isYielding bool
+	ready      chan acceptResult
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -64,12 +66,15 @@ type acceptResult struct {
 	err        error
 }
 
-func (s *Server) newLimitedListener(listener net.Listener) *limitedListener {
-	hasCORS := len(s.options.Settings.CORSOrigins) > 0
+func (s *Server) newLimitedListener(listener *socketListener) *limitedListener {
 	l := &limitedListener{
-		Listener: listener, connections: s.connections, arrivals: s.arrivals, idle: &s.idle, refusalCount: s.refusedConnections,
-		limitRefusal: encodeRefusal(errTooManyConnections, hasCORS), delayRefusal: encodeRefusal(errQueueDelay, hasCORS),
-		isPlaintext: s.tlsConfig == nil, ready: make(chan acceptResult),
+		socketListener: listener, connections: s.connections, arrivals: s.arrivals, idle: &s.idle, refusalCount: s.refusedConnections,
+		responses: map[*api.Error][]byte{}, isYielding: s.checker != nil, ready: make(chan acceptResult),
+	}
+	if s.tlsConfig == nil {
+		for _, refusal := range slices.Concat(queueRefusals, []*api.Error{errTooManyConnections}) {
+			l.responses[refusal] = encodeRefusal(refusal, len(s.options.Settings.CORSOrigins) > 0)
+		}
 	}
 	l.allowedClients, _ = s.options.Settings.parseAllowedClients() // New has validated them
 	l.ctx, l.cancel = context.WithCancel(context.Background())
@@ -79,84 +84,77 @@ func (s *Server) newLimitedListener(listener net.Listener) *limitedListener {
 
 func (l *limitedListener) acceptConnections() {
 	for l.ctx.Err() == nil {
-		connection, err := l.Listener.Accept()
+		if l.isYielding {
+			runtime.Gosched()
+		}
+		accepted, err := l.acceptSocket()
 		if err != nil {
 			l.deliver(acceptResult{err: err}) // the server delays its next Accept, or closes the listener
 			continue
 		}
-		if !l.isAllowed(connection.RemoteAddr()) {
-			_ = connection.Close()
+		if !l.isAllowed(accepted.remoteAddress.Addr()) {
+			accepted.closeAfter(nil)
 			continue
 		}
-		client := identifyClient(connection.RemoteAddr().String())
+		client := getClientPrefix(accepted.remoteAddress.Addr())
 		hasSlot := l.connections.tryAcquire(client, 1)
 		for !hasSlot && l.idle.closeOldest() {
 			hasSlot = l.connections.tryAcquire(client, 1)
 		}
-		if !hasSlot {
-			readAvailable(connection)
-			l.refuseConnection(connection, l.limitRefusal)
-			continue
-		}
-		limited := &limitedConnection{Conn: connection, release: sync.OnceFunc(func() { l.connections.release(client, 1) })}
-		if l.arrivals.tryStart() {
-			go l.waitForData(limited)
-		} else {
-			l.arrivals.push(func(isStarted bool) { l.resolveConnection(limited, isStarted) })
+		switch {
+		case !hasSlot:
+			accepted.readAvailable()
+			l.refuseConnection(accepted, errTooManyConnections)
+		case l.arrivals.tryStart():
+			go l.waitForData(accepted, client, nil, false)
+		default:
+			l.arrivals.push(func(refusal *api.Error) { l.resolveConnection(accepted, client, refusal) })
 		}
 	}
 }
 
-// resolveConnection serves or refuses a connection that leaves the arrival queue.
-func (l *limitedListener) resolveConnection(connection *limitedConnection, isStarted bool) {
-	if !isStarted {
-		connection.prefix = readAvailable(connection.Conn)
-		isStarted = slices.ContainsFunc(probePrefixes, func(prefix string) bool { return bytes.HasPrefix(connection.prefix, []byte(prefix)) })
+// resolveConnection serves or refuses a connection that leaves the arrival queue. Only a whole request can be refused
+// here: the close would reset a client that is still sending, and one that has sent nothing expects no response.
+func (l *limitedListener) resolveConnection(accepted *socket, client netip.Prefix, refusal *api.Error) {
+	if refusal == nil {
+		go l.waitForData(accepted, client, nil, false)
+		return
 	}
-	switch {
-	case isStarted:
-		go l.waitForData(connection)
-	case len(connection.prefix) == 0: // A client's pool has opened it in advance, and expects no response.
-		l.refuseConnection(connection, nil)
-	default:
-		l.refuseConnection(connection, l.delayRefusal)
+	prefix, isTLS := accepted.readAvailable(), len(l.responses) == 0
+	isProbe := slices.ContainsFunc(probePrefixes, func(probe string) bool { return bytes.HasPrefix(prefix, []byte(probe)) })
+	if isProbe || !isWholeRequest(prefix) && (!isTLS || len(prefix) == 0) {
+		go l.waitForData(accepted, client, prefix, true)
+		return
 	}
+	l.connections.release(client, 1)
+	l.refuseConnection(accepted, refusal)
 }
 
-// refuseConnection only closes a TLS connection, whose handshake would cost more than the request.
-func (l *limitedListener) refuseConnection(connection net.Conn, refusal []byte) {
+// isWholeRequest recognizes the end of a GET, and of a JSON body.
+func isWholeRequest(data []byte) bool {
+	if bytes.HasPrefix(data, []byte("GET ")) {
+		return bytes.HasSuffix(data, []byte("\r\n\r\n"))
+	}
+	return bytes.HasSuffix(bytes.TrimSpace(data), []byte("}"))
+}
+
+func (l *limitedListener) refuseConnection(accepted *socket, refusal *api.Error) {
 	l.refusalCount.Inc()
-	if l.isPlaintext {
-		_, _ = connection.Write(refusal) // It fits the empty send buffer.
+	accepted.closeAfter(l.responses[refusal])
+}
+
+func (l *limitedListener) isAllowed(remote netip.Addr) bool {
+	return len(l.allowedClients) == 0 || slices.ContainsFunc(l.allowedClients, func(prefix netip.Prefix) bool { return prefix.Contains(remote) })
+}
+
+// waitForData takes over the slot that client holds for accepted. prefix holds the bytes that were read.
+func (l *limitedListener) waitForData(accepted *socket, client netip.Prefix, prefix []byte, needsTurn bool) {
+	if len(prefix) == 0 {
+		prefix = accepted.readAvailable()
 	}
-	_ = connection.Close()
-}
-
-// readAvailable returns up to a small request's bytes without waiting. Closing a connection with unread data would reset it.
-func readAvailable(connection net.Conn) (data []byte) {
-	if socket, ok := connection.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) {
-				var buffer [2048]byte
-				count, _ := syscall.Read(int(descriptor), buffer[:])
-				data = bytes.Clone(buffer[:max(count, 0)])
-			})
-		}
-	}
-	return data
-}
-
-func (l *limitedListener) isAllowed(remoteAddress net.Addr) bool {
-	remote, _ := netip.ParseAddrPort(remoteAddress.String())
-	return len(l.allowedClients) == 0 || slices.ContainsFunc(l.allowedClients, func(prefix netip.Prefix) bool { return prefix.Contains(remote.Addr().Unmap()) })
-}
-
-func (l *limitedListener) waitForData(connection *limitedConnection) {
+	connection := &limitedConnection{Conn: accepted.open(), prefix: prefix, needsTurn: needsTurn, release: sync.OnceFunc(func() { l.connections.release(client, 1) })}
 	var err error
-	if len(connection.prefix) == 0 {
-		connection.prefix = readAvailable(connection.Conn)
-	}
-	if len(connection.prefix) == 0 {
+	if len(prefix) == 0 {
 		stop := context.AfterFunc(l.ctx, func() { _ = connection.Close() })
 		defer stop()
 		connection.prefix = make([]byte, 1)
@@ -191,7 +189,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 
 func (l *limitedListener) Close() error {
 	l.cancel()
-	return l.Listener.Close()
+	return l.socketListener.Close()
 }
 
 // limitedConnection returns prefix before the remaining bytes, and frees its slot when it is closed.
@@ -199,6 +197,8 @@ type limitedConnection struct {
 	net.Conn
 	prefix  []byte
 	release func()
+	// needsTurn marks a connection that has left the arrival queue without a start.
+	needsTurn bool
 	// idleElement and idleTime belong to idleConnections.
 	idleElement *list.Element
 	idleTime    time.Time
@@ -220,9 +220,8 @@ func (c *limitedConnection) Close() error {
 	return c.Conn.Close()
 }
 
-// CloseWrite lets net/http deliver a refusal before it closes a connection that has unread data.
 func (c *limitedConnection) CloseWrite() error {
-	if connection, ok := c.Conn.(*net.TCPConn); ok {
+	if connection, ok := c.Conn.(*socketConnection); ok {
 		return connection.CloseWrite()
 	}
 	return errors.ErrUnsupported

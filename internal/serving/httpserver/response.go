@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -74,7 +75,7 @@ func (s *Server) writeResponse(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		failure := s.convertError(err)
 		if failure.IsRetryable() {
-			header.Set("Retry-After", "1")
+			header.Set("Retry-After", strconv.Itoa(int((failure.GetRetryDelay()+time.Second-1)/time.Second)))
 		}
 		if failure.Code == api.CodeTooLarge || failure.Code == api.CodeRequestTimeout {
 			header.Set("Connection", "close") // net/http would otherwise read the rest of the body first

@@ -165,12 +165,13 @@ func New(options Options) (*Server, error) {
 }
 
 // Serve serves listener, over TLS if configured, until ctx ends. It then answers every waiting request, and returns
-// nil once no handler uses the node or the records any more. It closes listener, and may be called once.
+// nil once no handler uses the node or the records any more. It closes listener, which must be a TCP listener, and may be called once.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	if s.checker != nil {
-		listener = yieldingListener{listener}
+	sockets, err := newSocketListener(listener)
+	if err != nil {
+		return err
 	}
-	limited := s.newLimitedListener(listener)
+	limited := s.newLimitedListener(sockets)
 	server := &http.Server{
 		ConnContext:    addConnectionState,
 		ConnState:      s.idle.trackState,
@@ -188,7 +189,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	failure := make(chan error, 2)
 	go func() { failure <- server.Serve(&s.parking) }()
 	go func() { failure <- server.Serve(listener) }()
-	var err error
 	select {
 	case err = <-failure:
 	case <-ctx.Done():

@@ -24,14 +24,19 @@ const (
 	overloadInterval     = 1500 * time.Millisecond
 	overloadedQueueDelay = 50 * time.Millisecond
 	queuePollInterval    = time.Millisecond
-	// maxStartInterval lets some requests start even if other work keeps the scheduler busy.
-	maxStartInterval = 20 * time.Millisecond
-	// refusalsPerPoll keeps refusals from delaying the starts. Arrivals refuse the rest.
-	refusalsPerPoll = 64
-	queueRetryDelay = 2 * time.Second
+	defaultStartInterval = 20 * time.Millisecond
+	// A refusal's retry delay is the time for which the node has been refusing, within these bounds. So the retries of a
+	// lasting overload add little to it.
+	minQueueRetryDelay, maxQueueRetryDelay = 2 * time.Second, api.MaxRetryDelay
 )
 
-var errQueueDelay = api.NewError(api.CodeOverloaded, "requests arrive faster than this node can answer them").WithCause(api.CauseQueue, queueRetryDelay)
+// queueRefusals holds a refusal for each whole second from minQueueRetryDelay to maxQueueRetryDelay.
+var queueRefusals = func() (refusals []*api.Error) {
+	for delay := minQueueRetryDelay; delay <= maxQueueRetryDelay; delay += time.Second {
+		refusals = append(refusals, api.NewError(api.CodeOverloaded, "requests arrive faster than this node can answer them").WithCause(api.CauseQueue, delay))
+	}
+	return refusals
+}()
 
 // arrivalQueue starts new work only while few goroutines wait for a core, so the answers to waiters and the node's
 // blocks go first. It refuses by the time in the queue, before any parsing (journal/load-shedding.md).
@@ -39,6 +44,8 @@ var errQueueDelay = api.NewError(api.CodeOverloaded, "requests arrive faster tha
 type arrivalQueue struct {
 	// countFreeSlots returns how many more goroutines may become runnable. It is called with the mutex.
 	countFreeSlots func() int
+	// maxStartInterval lets some requests start even if other work keeps the scheduler busy.
+	maxStartInterval time.Duration
 
 	mutex sync.Mutex
 	// arrivals holds *arrival values, oldest first.
@@ -47,18 +54,20 @@ type arrivalQueue struct {
 	credit int
 	// backlogTime is when pollArrivals started, and zero while it does not run.
 	backlogTime time.Time
+	// firstRefusalTime and lastRefusalTime span the latest refusals that no pause of overloadInterval separates.
+	firstRefusalTime, lastRefusalTime time.Time
 }
 
 type arrival struct {
 	time time.Time
-	// resolve is called once, and must not block.
-	resolve func(isStarted bool)
+	// resolve is called once, with nil or an element of queueRefusals, and must not block.
+	resolve func(refusal *api.Error)
 }
 
 func newArrivalQueue() *arrivalQueue {
 	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	limit := runnablePerCore * runtime.GOMAXPROCS(0)
-	return &arrivalQueue{countFreeSlots: func() int {
+	return &arrivalQueue{maxStartInterval: defaultStartInterval, countFreeSlots: func() int {
 		metrics.Read(samples)
 		return limit - int(samples[0].Value.Uint64())
 	}}
@@ -80,30 +89,36 @@ func (q *arrivalQueue) takeCredit() bool {
 	return q.credit >= 0
 }
 
-// push queues a request for which tryStart has failed. The caller refuses up to two expired ones, so a flood slows its own acceptance.
-func (q *arrivalQueue) push(resolve func(isStarted bool)) {
+// push queues a request for which tryStart has failed.
+func (q *arrivalQueue) push(resolve func(refusal *api.Error)) {
 	now := time.Now()
 	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	if q.backlogTime.IsZero() {
 		q.backlogTime = now
 		go q.pollArrivals()
 	}
-	expired := q.removeExpired(now, 2)
 	q.arrivals.PushBack(&arrival{now, resolve})
-	q.mutex.Unlock()
-	resolveArrivals(expired, false)
 }
 
-// removeExpired needs the mutex.
-func (q *arrivalQueue) removeExpired(now time.Time, maxCount int) (expired []*arrival) {
+// removeExpired returns the arrivals to refuse, and their refusal. It needs the mutex.
+func (q *arrivalQueue) removeExpired(now time.Time) (expired []*arrival, refusal *api.Error) {
 	maxDelay := maxQueueDelay
 	if now.Sub(q.backlogTime) > overloadInterval {
 		maxDelay = overloadedQueueDelay
 	}
-	for len(expired) < maxCount && q.arrivals.Len() > 0 && now.Sub(q.arrivals.Front().Value.(*arrival).time) > maxDelay {
+	for q.arrivals.Len() > 0 && now.Sub(q.arrivals.Front().Value.(*arrival).time) > maxDelay {
 		expired = append(expired, q.arrivals.Remove(q.arrivals.Front()).(*arrival))
 	}
-	return expired
+	if len(expired) == 0 {
+		return nil, nil
+	}
+	if now.Sub(q.lastRefusalTime) > overloadInterval {
+		q.firstRefusalTime = now
+	}
+	q.lastRefusalTime = now
+	retryDelay := min(max(now.Sub(q.firstRefusalTime), minQueueRetryDelay), maxQueueRetryDelay)
+	return expired, queueRefusals[(retryDelay-minQueueRetryDelay)/time.Second]
 }
 
 // pollArrivals returns once the queue is empty with slots to spare.
@@ -113,8 +128,8 @@ func (q *arrivalQueue) pollArrivals() {
 		var started []*arrival
 		now := time.Now()
 		q.mutex.Lock()
-		expired := q.removeExpired(now, refusalsPerPoll)
-		if q.credit = q.countFreeSlots(); now.Sub(lastStartTime) > maxStartInterval {
+		expired, refusal := q.removeExpired(now)
+		if q.credit = q.countFreeSlots(); now.Sub(lastStartTime) > q.maxStartInterval {
 			q.credit = max(q.credit, 1)
 		}
 		for ; q.credit > 0 && q.arrivals.Len() > 0; q.credit-- {
@@ -124,24 +139,24 @@ func (q *arrivalQueue) pollArrivals() {
 			q.backlogTime = time.Time{}
 		}
 		q.mutex.Unlock()
-		resolveArrivals(started, true)
-		resolveArrivals(expired, false)
+		resolveArrivals(started, nil)
+		resolveArrivals(expired, refusal)
 	}
 }
 
-func resolveArrivals(arrivals []*arrival, isStarted bool) {
+func resolveArrivals(arrivals []*arrival, refusal *api.Error) {
 	for _, entry := range arrivals {
-		entry.resolve(isStarted)
+		entry.resolve(refusal)
 	}
 }
 
-// waitForStart reports whether the calling request may start.
-func (q *arrivalQueue) waitForStart() bool {
+// waitForStart returns nil once the calling request may start, or its refusal.
+func (q *arrivalQueue) waitForStart() *api.Error {
 	if q.tryStart() {
-		return true
+		return nil
 	}
-	result := make(chan bool, 1)
-	q.push(func(isStarted bool) { result <- isStarted })
+	result := make(chan *api.Error, 1)
+	q.push(func(refusal *api.Error) { result <- refusal })
 	return <-result
 }
 
@@ -150,12 +165,14 @@ type connectionKey struct{}
 
 type connectionState struct {
 	connection net.Conn
-	// isReused is set once the connection has carried a request.
-	isReused atomic.Bool
+	// needsTurn is false only until the first request of a connection that the arrival queue has started.
+	needsTurn atomic.Bool
 }
 
 func addConnectionState(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, &connectionState{connection: connection})
+	state := &connectionState{connection: connection}
+	state.needsTurn.Store(unwrapConnection(connection).needsTurn)
+	return context.WithValue(ctx, connectionKey{}, state)
 }
 
 // delayTransfers lets a transfer wait in the arrival queue and the stall queue. A request that they refuse gets a body that
@@ -178,18 +195,21 @@ func (b refusedBody) Read([]byte) (int, error) { return 0, b.refusal }
 
 func (refusedBody) Close() error { return nil }
 
-// waitForTurn queues a transfer only on a reused connection, such as a proxy's. A first request has passed the queue with its connection.
+// waitForTurn queues a transfer unless it has passed the queue with its connection.
 func (s *Server) waitForTurn(request *http.Request) error {
 	state, _ := request.Context().Value(connectionKey{}).(*connectionState)
-	isReused, isSubmission := state != nil && state.isReused.Swap(true), request.URL.Path == "/v1/transactions"
+	needsTurn, isSubmission := state != nil && state.needsTurn.Swap(true), request.URL.Path == "/v1/transactions"
 	switch {
 	case state != nil && request.URL.Path == "/metrics":
 		s.idle.exemptScraper(state.connection)
 	case request.Method != http.MethodPost || !isSubmission && request.URL.Path != "/v1/inclusion-lists":
 		return nil
-	case isReused && !s.arrivals.waitForStart():
-		return errQueueDelay
-	case isSubmission && s.producer != nil:
+	case needsTurn:
+		if refusal := s.arrivals.waitForStart(); refusal != nil {
+			return refusal
+		}
+	}
+	if request.Method == http.MethodPost && isSubmission && s.producer != nil {
 		return s.waitForResumption(request)
 	}
 	return nil

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -16,23 +17,27 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// setOverloaded makes the scheduler look busy, and the queue look as if it had not drained for a long time.
+// setOverloaded makes the scheduler look busy, so that every arrival expires.
 func (f *fixture) setOverloaded() {
 	queue := f.server.arrivals
 	queue.mutex.Lock()
-	queue.credit, queue.countFreeSlots = 0, func() int { return 0 }
+	queue.credit, queue.maxStartInterval, queue.countFreeSlots = 0, time.Hour, func() int { return 0 }
 	queue.mutex.Unlock()
-	// These take the starts that maxStartInterval allows.
-	for range 1000 {
-		queue.push(func(bool) {})
-	}
 	f.t.Cleanup(func() {
 		queue.mutex.Lock()
 		defer queue.mutex.Unlock()
 		queue.countFreeSlots = func() int { return 1000 }
 	})
+}
+
+// openQueuedConnection is openConnection whose text arrives before the connection joins the arrival queue.
+func (f *fixture) openQueuedConnection(text string) net.Conn {
+	f.server.arrivals.mutex.Lock()
+	defer f.server.arrivals.mutex.Unlock()
+	return f.openConnection(text)
 }
 
 func formatSubmission(body string) string {
@@ -53,12 +58,15 @@ func TestBusyServerRefusesBeforeParsingAndStillAnswersProbes(t *testing.T) {
 	f.setOverloaded()
 	requireValue(io.WriteString(reused, formatSubmission("not JSON")))
 	probe := f.openConnection("GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
-	for _, connection := range []net.Conn{f.openConnection(formatSubmission("not JSON")), reused} {
+	for _, connection := range []net.Conn{f.openQueuedConnection(formatSubmission("{not JSON}")), reused} {
 		received := readResponse(connection)
 		var refusal api.Error
 		requireSuccess(json.Unmarshal([]byte(received.body), &refusal))
-		if f.requireFailure(received, api.CodeOverloaded); refusal != *errQueueDelay {
-			t.Errorf("refusal is %+v, expected %+v", refusal, *errQueueDelay)
+		if f.requireFailure(received, api.CodeOverloaded); !slices.ContainsFunc(queueRefusals, func(expected *api.Error) bool { return refusal == *expected }) {
+			t.Errorf("refusal is %+v, expected one of the arrival queue", refusal)
+		}
+		if header := received.header.Get("Retry-After"); header != fmt.Sprint(refusal.RetryAfterMS/1000) {
+			t.Errorf("Retry-After is %q, expected the %d ms of the body", header, refusal.RetryAfterMS)
 		}
 	}
 	if received := readResponse(probe); received.status != http.StatusOK {
@@ -69,7 +77,7 @@ func TestBusyServerRefusesBeforeParsingAndStillAnswersProbes(t *testing.T) {
 func TestArrivalsOutlastABurstAndAreRefusedSoonerInAnOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var freeCount atomic.Int64
-		queue := &arrivalQueue{countFreeSlots: func() int { return int(freeCount.Load()) }}
+		queue := &arrivalQueue{maxStartInterval: defaultStartInterval, countFreeSlots: func() int { return int(freeCount.Load()) }}
 		// offerLoad makes one arrival each millisecond while no core is free.
 		offerLoad := func(duration time.Duration) (refusalDelays []time.Duration) {
 			var mutex sync.Mutex
@@ -78,7 +86,7 @@ func TestArrivalsOutlastABurstAndAreRefusedSoonerInAnOverload(t *testing.T) {
 			queue.credit = 0
 			for range duration / time.Millisecond {
 				requests.Go(func() {
-					if startTime := time.Now(); !queue.waitForStart() {
+					if startTime := time.Now(); queue.waitForStart() != nil {
 						mutex.Lock()
 						defer mutex.Unlock()
 						refusalDelays = append(refusalDelays, time.Since(startTime))
@@ -100,6 +108,33 @@ func TestArrivalsOutlastABurstAndAreRefusedSoonerInAnOverload(t *testing.T) {
 				t.Fatalf("%d of 3000 arrivals were refused, after at most %s and finally %s", len(delays), slices.Max(delays), delays[len(delays)-1])
 			}
 		}
+	})
+}
+
+func TestRetryDelayIsTheDurationOfTheOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := &arrivalQueue{maxStartInterval: defaultStartInterval, countFreeSlots: func() int { return 0 }}
+		// offerLoad returns the retry delay of the last refusal.
+		offerLoad := func(duration time.Duration) time.Duration {
+			var last atomic.Pointer[api.Error]
+			for range duration / time.Millisecond {
+				queue.push(func(refusal *api.Error) { last.Store(cmp.Or(refusal, last.Load())) })
+				time.Sleep(time.Millisecond)
+			}
+			return last.Load().GetRetryDelay()
+		}
+		for index, step := range []struct{ pause, duration, expected time.Duration }{
+			{0, 2 * time.Second, 2 * time.Second}, {0, 4 * time.Second, 5 * time.Second}, {0, time.Minute, api.MaxRetryDelay}, {2 * time.Second, time.Second, 2 * time.Second},
+		} {
+			time.Sleep(step.pause)
+			if delay := offerLoad(step.duration); delay != step.expected {
+				t.Errorf("step %d: the retry delay is %s, expected %s", index, delay, step.expected)
+			}
+		}
+		queue.mutex.Lock()
+		queue.countFreeSlots = func() int { return 1000 }
+		queue.mutex.Unlock()
+		time.Sleep(time.Second)
 	})
 }
 
@@ -166,18 +201,27 @@ func TestWebPagesCanReadTheRefusalOfAConnectionOnlyWithCORS(t *testing.T) {
 	for expected, origins := range map[string][]string{"": {}, "*": {"https://wallet.example"}} {
 		f := newFixture(t, api.RoleProducer, func(options *Options) { options.Settings.CORSOrigins = origins })
 		f.setOverloaded()
-		received := readResponse(f.openConnection("GET /v1/genesis HTTP/1.1\r\nHost: node\r\nOrigin: https://wallet.example\r\n\r\n"))
+		received := readResponse(f.openQueuedConnection("GET /v1/genesis HTTP/1.1\r\nHost: node\r\nOrigin: https://wallet.example\r\n\r\n"))
 		if f.requireFailure(received, api.CodeOverloaded); received.header.Get("Access-Control-Allow-Origin") != expected {
 			t.Errorf("headers with cors_origins %q are %v, expected the allowed origin %q", origins, received.header, expected)
 		}
 	}
 }
 
-// Go's transport dials ahead of its requests, and logs a response that no request has preceded.
-func TestShedConnectionWithoutARequestGetsNoResponse(t *testing.T) {
-	f := newFixture(t, api.RoleProducer)
-	f.setOverloaded()
-	if data := requireValue(io.ReadAll(f.openConnection(""))); len(data) > 0 {
-		t.Errorf("the connection received %q, expected only its end", data)
+// A busy client sends long after it connects, and a batch takes several packets. A close would reset either.
+func TestShedConnectionGetsItsRefusalAfterItsWholeRequest(t *testing.T) {
+	request := formatSubmission(encodeSubmission(slices.Repeat([]protocol.Transfer{payment}, api.MaxBatchSize)...))
+	for _, sentCount := range []int{0, 1000} {
+		f := newFixture(t, api.RoleProducer)
+		f.setOverloaded()
+		connection := f.openConnection(request[:sentCount])
+		// The queue is in order of arrival, so this answer follows the first connection's expiry.
+		readResponse(f.openConnection("GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n"))
+		requireValue(io.WriteString(connection, request[sentCount:]))
+		f.requireFailure(readResponse(connection), api.CodeOverloaded)
+		requireValue(io.WriteString(connection, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n"))
+		if received := readResponse(connection); received.status != http.StatusOK {
+			t.Errorf("status of the next request after %d early bytes is %d", sentCount, received.status)
+		}
 	}
 }
