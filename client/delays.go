@@ -16,7 +16,8 @@ const (
 	// initialHedgeDelay applies until an answer time is measured. minHedgeDelay exceeds a busy node's scheduling delays.
 	initialHedgeDelay = 300 * time.Millisecond
 	minHedgeDelay     = 50 * time.Millisecond
-	// minRetryDelay and maxRetryDelay bound the mean of a backoff step. The latter also bounds a server's Retry-After.
+	// minRetryDelay and maxRetryDelay bound the mean of a backoff step. The latter also bounds the wait for a Retry-After
+	// before another endpoint is asked.
 	minRetryDelay = 500 * time.Millisecond
 	maxRetryDelay = 4 * time.Second
 )

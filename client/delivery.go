@@ -66,8 +66,10 @@ func (d *delivery) run() {
 	d.tasks.Wait()
 }
 
-func (d *delivery) listOpenTransfers() (open []*outgoingTransfer) {
-	for _, outgoing := range d.transfers {
+func (d *delivery) listOpenTransfers() []*outgoingTransfer { return filterOpenTransfers(d.transfers) }
+
+func filterOpenTransfers(transfers []*outgoingTransfer) (open []*outgoingTransfer) {
+	for _, outgoing := range transfers {
 		if outgoing.scope.Err() == nil {
 			open = append(open, outgoing)
 		}

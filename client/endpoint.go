@@ -186,6 +186,15 @@ func readBody(response *http.Response, sizeLimit int64) ([]byte, error) {
 	return body.Bytes(), err
 }
 
+func setPostHeaders(request *http.Request) {
+	request.Header.Set("Content-Type", "application/json")
+	// Every POST is idempotent. The nil value lets net/http retry on a closed idle connection and sends no header.
+	request.Header["Idempotency-Key"] = nil
+	if trace := httptrace.ContextClientTrace(request.Context()); trace != nil && trace.Got100Continue != nil {
+		request.Header.Set("Expect", "100-continue")
+	}
+}
+
 // requestBytes sends a GET if requestBody is nil, and otherwise a POST of its JSON form.
 func (e *Endpoint) requestBytes(ctx context.Context, path string, requestBody any, sizeLimit int64) ([]byte, error) {
 	method, input := http.MethodGet, io.Reader(nil)
@@ -201,12 +210,7 @@ func (e *Endpoint) requestBytes(ctx context.Context, path string, requestBody an
 		return nil, err
 	}
 	if requestBody != nil {
-		request.Header.Set("Content-Type", "application/json")
-		// Every POST is idempotent. The nil value lets net/http retry on a closed idle connection and sends no header.
-		request.Header["Idempotency-Key"] = nil
-		if trace := httptrace.ContextClientTrace(ctx); trace != nil && trace.Got100Continue != nil {
-			request.Header.Set("Expect", "100-continue")
-		}
+		setPostHeaders(request)
 	}
 	response, err := e.openResponse(request)
 	if err != nil {

@@ -2,15 +2,13 @@ package client
 
 import (
 	"context"
-	"encoding/base64"
 	"errors"
-	"fmt"
 	"net/http/httptrace"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
-	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
@@ -32,7 +30,7 @@ func (c *Client) getWaitTimeout() time.Duration {
 // After two refusals with not_ready, a request waits at its producer for the end of the stall.
 func (d *delivery) submitToProducers(ctx context.Context) {
 	retries, answerCount, notReadyCount := backoff{minRetryDelay, maxRetryDelay}, 0, 0
-	for attemptCount := 0; ctx.Err() == nil; {
+	for attemptCount, openCount := 0, len(d.transfers); ctx.Err() == nil; {
 		producers := d.client.endpoints.listEndpoints(api.RoleProducer)
 		if len(producers) == 0 {
 			reportFailure(d.transfers, ErrNoEndpoint)
@@ -49,8 +47,10 @@ func (d *delivery) submitToProducers(ctx context.Context) {
 			if GetErrorCode(err) == api.CodeNotReady {
 				notReadyCount++
 			}
-			if len(d.listOpenTransfers()) == 0 {
+			if count := len(d.listOpenTransfers()); count == 0 {
 				return
+			} else if count < openCount { // Receipts show that the retries work.
+				openCount, retries.step = count, minRetryDelay
 			}
 			d.client.endpoints.recordFailure(producer)
 			hasAnswered := errors.Is(err, errNotFinal) || !slices.Contains([]api.ErrorCode{"", api.CodeWrongRole, api.CodeInternal}, GetErrorCode(err))
@@ -82,7 +82,7 @@ func (d *delivery) attemptSubmission(ctx context.Context, producer *Endpoint, at
 			open.update(func() { request.isHeld = !request.hasEnded })
 			sendSignal(acknowledged)
 		},
-		Got100Continue: func() { c.answerTimer.Observe(time.Since(startTime)) },
+		Got100Continue: sync.OnceFunc(func() { c.answerTimer.Observe(time.Since(startTime)) }), // Resends share the trace.
 	}
 	d.tasks.Go(func() {
 		err := c.submitTransfers(httptrace.WithClientTrace(ctx, trace), producer, d.listOpenTransfers(), waitsForStall)
@@ -115,46 +115,6 @@ func sendSignal(channel chan<- struct{}) {
 	case channel <- struct{}{}:
 	default:
 	}
-}
-
-// submitTransfers passes each transfer its receipt or error. It returns nil only if all have a receipt.
-func (c *Client) submitTransfers(ctx context.Context, producer *Endpoint, transfers []*outgoingTransfer, waitsForStall bool) error {
-	if len(transfers) == 0 {
-		return context.Canceled
-	}
-	ids, encoded, size := make([]protocol.Hash, len(transfers)), make([][]byte, len(transfers)), 0
-	for index, outgoing := range transfers {
-		ids[index], encoded[index] = outgoing.id, protocol.Encode(&outgoing.transfer)
-		size += base64.StdEncoding.EncodedLen(len(encoded[index]))
-	}
-	waitTimeout := c.getWaitTimeout()
-	query := fmt.Sprintf("%s&max_blocks=%d", formatWaitQuery(max(waitTimeout, stallWaitTimeout)), waitTimeout/c.chain.GetLatestEpoch().BlockInterval()+1)
-	if waitsForStall {
-		query += "&stall=wait"
-	}
-	ctx, cancel := context.WithTimeout(ctx, max(waitTimeout, stallWaitTimeout)+requestTimeout+api.ComputeUploadTimeout(size))
-	defer cancel()
-	var receipts []*Receipt
-	list, err := producer.postTransactions(ctx, encoded, query)
-	if err == nil {
-		receipts, err = c.verifier.ForEndpoint(ctx, producer).VerifySubmission(ids, list)
-		err = producer.wrapError(err)
-	}
-	if err != nil {
-		reportFailure(transfers, err)
-		return err
-	}
-	for index, outgoing := range transfers {
-		if receipts[index] != nil {
-			outgoing.onReceipt(receipts[index])
-			continue
-		}
-		err = errNotFinal
-		if refusal := list.Results[index].Error; refusal != nil {
-			outgoing.onError(producer.wrapError(&ResponseError{StatusCode: refusal.Code.GetHTTPStatus(), Body: *refusal}), true)
-		}
-	}
-	return err
 }
 
 func reportFailure(transfers []*outgoingTransfer, err error) {

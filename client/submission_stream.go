@@ -27,18 +27,25 @@ type SubmissionHandler struct {
 
 // StreamTransactions is SubmitTransactions that reports refusals at once, and receipts as they become final.
 func (e *Endpoint) StreamTransactions(ctx context.Context, transfers [][]byte, waitTimeout time.Duration, handler SubmissionHandler) error {
-	route := "/v1/transactions?stream=true" + strings.ReplaceAll(formatWaitQuery(waitTimeout), "?", "&")
+	return e.streamTransactions(ctx, transfers, formatWaitQuery(waitTimeout), handler)
+}
+
+// streamTransactions takes the query of postTransactions.
+func (e *Endpoint) streamTransactions(ctx context.Context, transfers [][]byte, query string, handler SubmissionHandler) error {
+	route := "/v1/transactions?stream=true" + strings.ReplaceAll(query, "?", "&")
 	request, err := e.newRequest(ctx, http.MethodPost, route, bytes.NewReader(encodeSubmitRequest(transfers)))
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Content-Type", "application/json")
-	request.Header["Idempotency-Key"] = nil // See requestBytes.
+	setPostHeaders(request)
 	response, err := e.openResponse(request)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
+	if response.Header.Get("Content-Type") == "application/json" { // A node of 0.3.0 ignores the parameter.
+		return e.wrapError(readWholeSubmission(response, len(transfers), handler))
+	}
 	return e.wrapError(readSubmissionStream(response.Body, len(transfers), handler))
 }
 
@@ -56,6 +63,20 @@ func encodeSubmitRequest(transfers [][]byte) []byte {
 		body = append(base64.StdEncoding.AppendEncode(append(body, '"'), transfer), '"')
 	}
 	return append(body, "]}"...)
+}
+
+// readWholeSubmission passes an answer that is not streamed to handler, with any refusals among its results.
+func readWholeSubmission(response *http.Response, transferCount int, handler SubmissionHandler) error {
+	body, err := readBody(response, min(int64(transferCount)*maxItemSize, maxPageSize))
+	if err != nil {
+		return err
+	}
+	var list api.TransactionList
+	if err := json.Unmarshal(body, &list); err != nil {
+		return fmt.Errorf("%w: %w", ErrBadResponse, err)
+	}
+	handler.OnAdmission(make([]*api.Error, transferCount))
+	return handler.OnResults(&list)
 }
 
 // readSubmissionStream returns the read error of a stream that ends early, which is no wrong answer.
