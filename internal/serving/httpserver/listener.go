@@ -152,7 +152,7 @@ func (l *limitedListener) waitForData(accepted *socket, client netip.Prefix, pre
 	if len(prefix) == 0 {
 		prefix = accepted.readAvailable()
 	}
-	connection := &limitedConnection{Conn: accepted.open(), prefix: prefix, needsTurn: needsTurn, release: sync.OnceFunc(func() { l.connections.release(client, 1) })}
+	connection := &limitedConnection{Conn: accepted.open(), prefix: prefix, needsTurn: needsTurn || len(prefix) == 0, release: sync.OnceFunc(func() { l.connections.release(client, 1) })}
 	var err error
 	if len(prefix) == 0 {
 		stop := context.AfterFunc(l.ctx, func() { _ = connection.Close() })
@@ -197,7 +197,7 @@ type limitedConnection struct {
 	net.Conn
 	prefix  []byte
 	release func()
-	// needsTurn marks a connection that has left the arrival queue without a start.
+	// needsTurn marks a connection whose first request the arrival queue has not started, because it expired or came later.
 	needsTurn bool
 	// idleElement and idleTime belong to idleConnections.
 	idleElement *list.Element
