@@ -27,7 +27,7 @@ func getConnectionLimit(endpointCount int) (int, error) {
 }
 
 // connectionBudget shares the generator's descriptors and memory among phones, which in a halt need more than it has.
-// A phone or a connection that exceeds the limit suspends the phone that has run longest, so the offered rate holds.
+// A phone or a connection that exceeds the limit suspends a refused phone, or else the one that has run longest, so the offered rate holds.
 type connectionBudget struct {
 	limit int64
 	// retries limits every request but the first of each transfer.
@@ -38,11 +38,15 @@ type connectionBudget struct {
 	// garbage collector takes quadratic time for the thousands of goroutines that would wait for one.
 	running                              [1 << 20]atomic.Pointer[context.CancelFunc]
 	oldestIndex, nextIndex, runningCount atomic.Int64
-	suspensionCount, requestCount        atomic.Uint64
+	// refusedIndexes holds the indexes in running of the phones whose transfer overload has refused. Those are suspended
+	// first, because suspending a phone that waits for its receipt would understate the goodput.
+	refusedIndexes                chan int64
+	suspensionCount, requestCount atomic.Uint64
 }
 
 func newConnectionBudget(limit int, retryRate uint) *connectionBudget {
-	return &connectionBudget{limit: int64(limit), slots: make(chan struct{}, limit), retries: rate.NewLimiter(rate.Limit(retryRate), int(retryRate))}
+	return &connectionBudget{limit: int64(limit), slots: make(chan struct{}, limit), refusedIndexes: make(chan int64, limit),
+		retries: rate.NewLimiter(rate.Limit(retryRate), int(retryRate))}
 }
 
 // admitResumption reports whether a suspended phone may run again. It leaves half of each limit to new phones.
@@ -50,15 +54,36 @@ func (b *connectionBudget) admitResumption() bool {
 	return b.runningCount.Load() < b.limit/2 && b.retries.Tokens() > float64(b.retries.Burst()/2) && b.retries.Allow()
 }
 
-// addPhone registers a running phone, which must call remove when it stops.
-func (b *connectionBudget) addPhone(suspend context.CancelFunc) (remove func()) {
-	index := b.nextIndex.Add(1) - 1
+// addPhone registers a running phone, which must call suspendPhone with index when it stops.
+func (b *connectionBudget) addPhone(suspend context.CancelFunc) (index int64) {
+	index = b.nextIndex.Add(1) - 1
 	b.suspendPhone(index)
 	b.running[index%int64(len(b.running))].Store(&suspend)
 	if b.runningCount.Add(1) > b.limit {
 		b.suspendOldestPhone()
 	}
-	return func() { b.suspendPhone(index) }
+	return index
+}
+
+// markRefused replaces the oldest element if refusedIndexes is full.
+func (b *connectionBudget) markRefused(index int64) {
+	for {
+		select {
+		case b.refusedIndexes <- index:
+			return
+		default:
+			b.popRefusedIndex()
+		}
+	}
+}
+
+func (b *connectionBudget) popRefusedIndex() (index int64, exists bool) {
+	select {
+	case index = <-b.refusedIndexes:
+		return index, true
+	default:
+		return 0, false
+	}
 }
 
 func (b *connectionBudget) suspendPhone(index int64) (wasRunning bool) {
@@ -71,6 +96,11 @@ func (b *connectionBudget) suspendPhone(index int64) (wasRunning bool) {
 }
 
 func (b *connectionBudget) suspendOldestPhone() {
+	for index, exists := b.popRefusedIndex(); exists; index, exists = b.popRefusedIndex() {
+		if b.nextIndex.Load()-index <= int64(len(b.running)) && b.suspendPhone(index) {
+			return
+		}
+	}
 	for index := b.oldestIndex.Load(); index < b.nextIndex.Load(); index = b.oldestIndex.Load() {
 		if b.oldestIndex.CompareAndSwap(index, index+1) && b.nextIndex.Load()-index <= int64(len(b.running)) && b.suspendPhone(index) {
 			return

@@ -101,14 +101,6 @@ func (r *runner) attemptDelivery(ctx context.Context, deadline time.Time, transf
 	recordReceipt := func(receipt *client.Receipt) { r.recorder.recordReceipts(transfers, []*client.Receipt{receipt}) }
 	phone := &Phone{Verifier: r.verifier, base: r.phoneClient}
 	phone.OnList = func(list *protocol.InclusionList) { r.History.RecordList(transfer.id, list) }
-	var wasRefused atomic.Bool
-	wasRefused.Store(transfer.wasRefused)
-	defer func() { transfer.wasRefused = wasRefused.Load() }()
-	phone.OnSkipped, phone.OnError = recordReceipt, func(err error) {
-		if r.recorder.recordWrongAnswer(err); client.GetErrorCode(err) != "" && !wasRefused.Swap(true) {
-			r.recorder.recordRefusals(transfer.offset)
-		}
-	}
 	_ = protocol.Decode(transfer.encoded, &phone.Transfer) // the encoding is the generator's own
 	ctx, suspend := context.WithDeadline(ctx, deadline)
 	defer suspend()
@@ -120,7 +112,23 @@ func (r *runner) attemptDelivery(ctx context.Context, deadline time.Time, transf
 		}
 		return r.connections.sendRequest(request)
 	})}
-	defer r.connections.addPhone(suspend)()
+	index := r.connections.addPhone(suspend)
+	defer r.connections.suspendPhone(index)
+	var firstRefusal sync.Once
+	phone.OnSkipped, phone.OnError = recordReceipt, func(err error) {
+		r.recorder.recordWrongAnswer(err)
+		if code := client.GetErrorCode(err); code != "" {
+			firstRefusal.Do(func() {
+				if code == api.CodeOverloaded {
+					r.connections.markRefused(index)
+				}
+				if !transfer.wasRefused {
+					transfer.wasRefused = true
+					r.recorder.recordRefusals(transfer.offset)
+				}
+			})
+		}
+	}
 	receipt, err := r.DeliverTransfer(ctx, phone)
 	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
 		r.connections.suspensionCount.Add(1)

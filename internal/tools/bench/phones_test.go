@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -43,4 +44,17 @@ func TestPhonesBeyondTheBudgetStartOnTimeAndResumeAfterAHalt(t *testing.T) {
 			t.Errorf("the counts are %+v with a send lag of %d us, expected %d executed and no lag", samples.Counts, samples.SendLag.MaxUS, phoneCount)
 		}
 	})
+}
+
+func TestRefusedPhonesAreSuspendedBeforeOlderOnes(t *testing.T) {
+	budget := newConnectionBudget(3, 1)
+	var suspended []int
+	for phone := range 5 {
+		if index := budget.addPhone(func() { suspended = append(suspended, phone) }); phone == 1 {
+			budget.markRefused(index)
+		}
+	}
+	if !slices.Equal(suspended, []int{1, 0}) {
+		t.Errorf("suspended phones are %v, expected [1 0]", suspended)
+	}
 }
