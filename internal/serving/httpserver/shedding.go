@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"runtime"
@@ -20,9 +21,8 @@ const (
 	runnablePerCore = 32
 	// maxQueueDelay lets an arrival outlast the answers to a block's waiters, which take up to half of a block interval.
 	maxQueueDelay = 750 * time.Millisecond
-	// A queue that has not drained for overloadInterval absorbs no burst, so overloadedQueueDelay replaces maxQueueDelay.
-	overloadInterval     = 1500 * time.Millisecond
-	overloadedQueueDelay = 50 * time.Millisecond
+	// An overload lasts until overloadTimeout has passed without a refusal.
+	overloadTimeout      = time.Second
 	queuePollInterval    = time.Millisecond
 	defaultStartInterval = 20 * time.Millisecond
 	// A refusal's retry delay is the time for which the node has been refusing, within these bounds. So the retries of a
@@ -51,10 +51,12 @@ type arrivalQueue struct {
 	// arrivals holds *arrival values, oldest first.
 	arrivals list.List
 	// credit is the unused part of the last countFreeSlots.
-	credit int
-	// backlogTime is when pollArrivals started, and zero while it does not run.
-	backlogTime time.Time
-	// firstRefusalTime and lastRefusalTime span the latest refusals that no pause of overloadInterval separates.
+	credit    int
+	isPolling bool
+	// startCount is the count of starts in the maxQueueDelay before countTime, with exponential weights.
+	startCount float64
+	countTime  time.Time
+	// firstRefusalTime and lastRefusalTime span the latest overload.
 	firstRefusalTime, lastRefusalTime time.Time
 }
 
@@ -77,7 +79,11 @@ func newArrivalQueue() *arrivalQueue {
 func (q *arrivalQueue) tryStart() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.backlogTime.IsZero() && q.takeCredit()
+	if q.isPolling || !q.takeCredit() {
+		return false
+	}
+	q.addStarts(1, time.Now())
+	return true
 }
 
 // takeCredit needs the mutex.
@@ -94,26 +100,33 @@ func (q *arrivalQueue) push(resolve func(refusal *api.Error)) {
 	now := time.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.backlogTime.IsZero() {
-		q.backlogTime = now
+	if !q.isPolling {
+		q.isPolling = true
 		go q.pollArrivals()
 	}
 	q.arrivals.PushBack(&arrival{now, resolve})
 }
 
-// removeExpired returns the arrivals to refuse, and their refusal. It needs the mutex.
+// addStarts counts starts at now. It needs the mutex.
+func (q *arrivalQueue) addStarts(count int, now time.Time) {
+	q.startCount = q.startCount*math.Exp(-max(now.Sub(q.countTime), 0).Seconds()/maxQueueDelay.Seconds()) + float64(count)
+	q.countTime = now
+}
+
+// removeExpired returns the arrivals that cannot start within maxQueueDelay, and their refusal. In an overload the rate of
+// starts tells that in advance. It needs the mutex.
 func (q *arrivalQueue) removeExpired(now time.Time) (expired []*arrival, refusal *api.Error) {
-	maxDelay := maxQueueDelay
-	if now.Sub(q.backlogTime) > overloadInterval {
-		maxDelay = overloadedQueueDelay
-	}
-	for q.arrivals.Len() > 0 && now.Sub(q.arrivals.Front().Value.(*arrival).time) > maxDelay {
-		expired = append(expired, q.arrivals.Remove(q.arrivals.Front()).(*arrival))
+	isOverloaded := now.Sub(q.lastRefusalTime) < overloadTimeout
+	for oldest := q.arrivals.Front(); oldest != nil; oldest = q.arrivals.Front() {
+		if now.Sub(oldest.Value.(*arrival).time) <= maxQueueDelay && (!isOverloaded || q.arrivals.Len() <= max(int(q.startCount), runnablePerCore)) {
+			break
+		}
+		expired = append(expired, q.arrivals.Remove(oldest).(*arrival))
 	}
 	if len(expired) == 0 {
 		return nil, nil
 	}
-	if now.Sub(q.lastRefusalTime) > overloadInterval {
+	if !isOverloaded {
 		q.firstRefusalTime = now
 	}
 	q.lastRefusalTime = now
@@ -135,9 +148,8 @@ func (q *arrivalQueue) pollArrivals() {
 		for ; q.credit > 0 && q.arrivals.Len() > 0; q.credit-- {
 			started, lastStartTime = append(started, q.arrivals.Remove(q.arrivals.Front()).(*arrival)), now
 		}
-		if isDrained = q.credit > 0; isDrained {
-			q.backlogTime = time.Time{}
-		}
+		q.addStarts(len(started), now)
+		isDrained, q.isPolling = q.credit > 0, q.credit <= 0
 		q.mutex.Unlock()
 		resolveArrivals(started, nil)
 		resolveArrivals(expired, refusal)

@@ -104,7 +104,7 @@ func TestArrivalsOutlastABurstAndAreRefusedSoonerInAnOverload(t *testing.T) {
 				t.Fatalf("%d arrivals were refused during a burst", len(delays))
 			}
 			delays := offerLoad(3 * time.Second)
-			if len(delays) < 2700 || len(delays) > 2900 || slices.Max(delays) > time.Second || delays[len(delays)-1] > 2*overloadedQueueDelay {
+			if len(delays) < 2700 || len(delays) > 2900 || slices.Max(delays) > time.Second || delays[len(delays)-1] > 100*time.Millisecond {
 				t.Fatalf("%d of 3000 arrivals were refused, after at most %s and finally %s", len(delays), slices.Max(delays), delays[len(delays)-1])
 			}
 		}
