@@ -26,6 +26,16 @@ func newUnknownHost(checkerCount uint32) Host {
 // HasGenesisPool reports whether no checker has joined or left up to this epoch.
 func (e *Epoch) HasGenesisPool() bool { return e.pool == nil || e.pool.index == 0 }
 
+// HasSealKeyOf reports whether every seal that is valid in other is valid in e.
+func (e *Epoch) HasSealKeyOf(other *Epoch) bool { return e.getSealKey() == other.getSealKey() }
+
+func (e *Epoch) getSealKey() BLSKey {
+	if e.Configuration == nil {
+		return e.chain.SealKey
+	}
+	return e.Configuration.SealKey
+}
+
 // GetCheckerKey returns the key of a pool index. The chain must have been opened from a genesis.
 func (e *Epoch) GetCheckerKey(checker uint32) BLSKey { return e.pool.getKey(checker) }
 

@@ -105,7 +105,7 @@ func New(options Options) (*Host, error) {
 	if h.storedInputs, err = store.LoadInputs(); err != nil {
 		return nil, err
 	}
-	h.epochs, err = epochs.NewFollower(epochs.Options{Environment: e, Store: options.Records.Epochs, Sources: e.Producers, OnChange: h.handleEpochChange}, options.Records.GetLatestCertificate())
+	h.epochs, err = epochs.NewFollower(epochs.Options{Environment: e, Store: options.Records.Epochs, OnChange: h.handleEpochChange}, options.Records.GetLatestCertificate())
 	if err != nil {
 		return nil, err
 	}

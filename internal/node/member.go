@@ -59,8 +59,8 @@ func loadMember(ctx context.Context, configuration *config.Config, role api.Role
 		return nil, err
 	}
 	index, err := private.FindIndex(file, chain)
-	if role == api.RoleChecker && chain.GetFirstEpochState() != nil && !hasGenesisKey(chain, private.NodeKey.PublicKey()) {
-		index = -1 // The host joins with a deposit.
+	if chain.GetFirstEpochState() != nil && !hasGenesisKey(chain, private.NodeKey.PublicKey()) {
+		index = -1 // A host joins with a deposit, and a producer with a configuration.
 	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", configuration.KeysFile, err)
 	}
@@ -69,7 +69,11 @@ func loadMember(ctx context.Context, configuration *config.Config, role api.Role
 		return nil, err
 	}
 	member.Keys, member.Index, member.keysFile = private, index, configuration.KeysFile
-	member.Directory.AddMember(membership.NewJoinedHost(private.NodeKey.PublicKey())) // A founder has its handle already.
+	self := membership.NewJoinedHost(private.NodeKey.PublicKey())
+	if role == api.RoleProducer {
+		self.Role, self.Name = membership.RoleProducer, private.Name
+	}
+	member.Directory.AddMember(self) // A founder has its handle already.
 	return member, nil
 }
 
@@ -103,6 +107,18 @@ func loadGatewayMember(ctx context.Context, configuration *config.Config, logger
 func (m *Member) getPeer() wire.Peer {
 	peer, _ := m.Directory.FindPeer(m.Keys.NodeKey.PublicKey()) // loadMember has added the key.
 	return peer
+}
+
+// loadSealShare reads the keys file again, because a ceremony may have added the share since the start.
+func (m *Member) loadSealShare(shareKey protocol.BLSKey) (protocol.SealKey, error) {
+	private, err := keys.LoadPrivate(m.keysFile)
+	if err != nil {
+		return nil, err
+	}
+	if share := private.FindSealShare(shareKey); share != nil {
+		return share, nil
+	}
+	return nil, fmt.Errorf("%s lacks it; run 'bucketchain dkg finish --keep-shares' with the files of that configuration's ceremony", m.keysFile)
 }
 
 // GetKeyring returns the signing keys of a host.

@@ -65,7 +65,7 @@ func (p *process) newStateMachine(ctx context.Context) (stateMachine, httpserver
 
 func (p *process) newProducer(ctx context.Context, random *rand.Rand) (stateMachine, httpserver.Options, error) {
 	options := producer.Options{
-		Chain: p.Chain, Directory: p.Directory, Index: p.Index, NodeKey: p.Keys.NodeKey, SealKey: p.Keys.SealShare,
+		Chain: p.Chain, Directory: p.Directory, Index: p.Index, NodeKey: p.Keys.NodeKey, SealKey: p.Keys.SealShare, LoadSealKey: p.loadSealShare,
 		Loop: p.loop, Network: p.getRoleNetwork(), Overlay: p.overlay, FileSystem: p.directory, Database: p.database, Records: p.records,
 		Logger: p.logger, Metrics: p.registry, Random: random, OnFatal: p.stop, Settings: p.config.Producer,
 		LoadGenesisState: func() (*state.State, error) { return p.loadGenesisState(ctx) },

@@ -71,7 +71,9 @@ func (p *Producer) handleProducerMessage(sender wire.Peer, message wire.Message)
 		p.handleInstanceMessage(sender, p.Chain.GetInstanceID(&typed.Header), message)
 	default:
 		for _, session := range p.sessions {
-			session.Blocks.HandleMessage(sender, message)
+			if session.IsAmongProducers(sender) {
+				session.Blocks.HandleMessage(sender, message)
+			}
 		}
 	}
 }

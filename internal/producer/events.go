@@ -90,7 +90,11 @@ func (p *Producer) handleSealedBlock(sender wire.Peer, message *wire.SealedBlock
 	}
 	p.certifier.AttachNamed(sealed.Header.Hash(), message.Named)
 	if p.certifier.IsSealNeeded(&sealed.Header) {
-		p.node.Verify(sender, verification.ComputeKey(sealed), func() error { return p.Chain.GetEpoch(sealed.Header.Number).VerifySeal(sealed) }, func() {
+		number := sealed.Header.Number
+		if session := p.findSession(p.Chain.GetInstanceID(&sealed.Header)); session != nil {
+			number = session.GetNumber()
+		}
+		p.node.VerifySeal(sender, number, sealed, func() {
 			p.acceptSeal(sealed)
 			p.certifier.AttachNamed(sealed.Header.Hash(), message.Named)
 		})
@@ -109,7 +113,9 @@ func (p *Producer) acceptSeal(sealed *protocol.SealedHeader) {
 		return
 	}
 	session := p.findSession(instanceID)
-	if session == nil {
+	if session != nil && session.GetOwnIndex() < 0 {
+		return
+	} else if session == nil {
 		p.certifier.AddSeal(sealed, nil)
 		return
 	}
@@ -139,6 +145,8 @@ func (p *Producer) handleValidBlock(block *proposal.Valid) {
 }
 
 func (p *Producer) handleEpochChange() {
+	p.syncer.Sources = p.node.Directory.ListProducers()
+	p.admission.UpdateRecipients()
 	p.tracker.RetryHeldCertificates()
 	for _, session := range p.sessions {
 		session.Blocks.HandleEpochChange()

@@ -21,10 +21,12 @@ type Options struct {
 	Chain *protocol.Chain
 	// Directory assigns the handles of Network. If it is nil, they are the genesis positions.
 	Directory *membership.Directory
-	// Index is the producer's index in the genesis.
+	// Index is the producer's index in the genesis, or -1 for one that a later configuration adds.
 	Index   int
 	NodeKey protocol.PrivateKey
-	SealKey protocol.SealKey
+	// SealKey is the share of the genesis. LoadSealKey, which may be nil, returns a later one by its public key, outside the loop.
+	SealKey     protocol.SealKey
+	LoadSealKey func(shareKey protocol.BLSKey) (protocol.SealKey, error)
 
 	Loop    eventloop.Loop
 	Network wire.Network

@@ -78,7 +78,7 @@ func (p *Producer) advancePipeline() {
 	if certificate := p.backlog.GetNext(); certificate != nil && p.Chain.GetInstanceID(&certificate.Header) == base.ID {
 		if block := base.Blocks.GetValid(certificate.Header.Hash()); block != nil {
 			p.commit([]ledger.FinalBlock{{Certificate: certificate, Block: block.Block}}, block, true)
-		} else {
+		} else if base.GetOwnIndex() >= 0 {
 			base.Blocks.RequireDecided(certificate.Header.Hash())
 		}
 	} else if void != nil && void.Height >= base.Height && void.ParentHash == base.ParentHash {
@@ -115,7 +115,7 @@ func (p *Producer) commit(blocks []ledger.FinalBlock, block *proposal.Valid, was
 		p.backlog.Advance(final.Certificate)
 	}
 	if !wasFollowed {
-		p.guard.HandleCatchUp()
+		p.guard.HandleCatchUp(p.node.Directory.GetEpoch(header.Number))
 	}
 	var servedTime time.Time
 	p.committer.add(outcome{height: header.Height, write: func() error {
@@ -183,7 +183,7 @@ func (f follower) CommitFetchedBlocks(blocks []ledger.FinalBlock) {
 func (f follower) InstallSnapshot(certificate *protocol.Certificate) {
 	header, closed := &certificate.Header, f.sessions[:1]
 	f.backlog.Advance(certificate)
-	f.guard.HandleCatchUp()
+	f.guard.HandleCatchUp(f.node.Directory.GetEpoch(header.Number))
 	f.closeSessions(keepNone)
 	f.sessions = closed
 	f.committer.add(outcome{height: header.Height, write: func() error {

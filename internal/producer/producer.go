@@ -11,6 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/notices"
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/ledger"
@@ -102,7 +103,8 @@ type Producer struct {
 func New(options Options) (*Producer, error) {
 	chain := options.Records.Epochs.SelectChain(options.Chain)
 	producers := chain.GetGenesisEpoch().Producers
-	if options.Index < 0 || options.Index >= len(producers) || options.NodeKey.PublicKey() != producers[options.Index].NodeKey {
+	isJoining := options.Index == -1 && chain.GetLatestEpoch().Record != nil
+	if !isJoining && (options.Index < 0 || options.Index >= len(producers) || options.NodeKey.PublicKey() != producers[options.Index].NodeKey) {
 		return nil, fmt.Errorf("node key is not that of producer %d of %d in the genesis", options.Index, len(producers))
 	}
 	if err := options.Settings.Validate(); err != nil {
@@ -117,8 +119,9 @@ func New(options Options) (*Producer, error) {
 	}
 	p := &Producer{Service: &query.Service{Chain: chain, Ledger: chainLedger}, options: options}
 	directory := options.Directory.Bind(chain)
+	self := directory.AddMember(membership.Member{Key: options.NodeKey.PublicKey(), Role: membership.RoleProducer})
 	p.node = environment.New(options.Loop, environment.Options{
-		Chain: chain, Directory: directory, Self: directory.GetGenesisEpoch().ProducerPeers[options.Index], Network: options.Network, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		Chain: chain, Directory: directory, Self: self, Network: options.Network, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		Overlay: options.Overlay, Random: options.Random, Metrics: options.Metrics, MetricPrefix: "bucketchain_producer_", Fail: p.fail,
 	})
 	p.early, p.lastHeard = instance.NewEarlyMessages(p.node), map[wire.Peer]time.Duration{}
@@ -179,7 +182,7 @@ func (p *Producer) createFollower() (err error) {
 	p.recorder = participation.NewRecorder(node, p.isAbsent)
 	p.observer = participation.NewObserver(node, p.recorder.GetReport)
 	p.CheckCurrent, p.metrics = p.status.checkCurrent, newMetrics(node)
-	p.epochs, err = epochs.NewFollower(epochs.Options{Environment: node, Store: options.Records.Epochs, Sources: node.Producers, OnChange: p.handleEpochChange}, options.Records.GetLatestCertificate())
+	p.epochs, err = epochs.NewFollower(epochs.Options{Environment: node, Store: options.Records.Epochs, OnChange: p.handleEpochChange}, options.Records.GetLatestCertificate())
 	if err != nil {
 		return err
 	}
@@ -228,7 +231,7 @@ func (p *Producer) createProposer() (err error) {
 		GetCertificate: func(number uint64) *protocol.Certificate {
 			return cmp.Or(p.backlog.Get(number), p.tracker.FindNumber(number))
 		},
-		Sealing: &sealing.Options{SealKey: options.SealKey, HasSentBadShare: make([]bool, protocol.MaxProducerCount), Halt: p.halt},
+		Sealing: &sealing.Options{Keys: sealing.NewKeyring(node, options.SealKey, options.LoadSealKey), HasSentBadShare: map[wire.Peer]bool{}, Halt: p.halt},
 		Proposals: &proposal.Services{
 			Ledger: p.Ledger, Pool: p.admission.Pool, Policy: options.Policy, Liveness: p.liveness, Counters: proposal.NewCounters(node),
 			FullBodies: settings.FullProposalBodies, ForwardTransfers: p.admission.ForwardTransfers, AfterQueuedTransfers: p.admission.AfterQueuedTransfers,
@@ -281,6 +284,7 @@ func (p *Producer) tick() {
 			p.announcer.pollIfOverdue(base.DueUptime, p.backlog.Get(base.Parent.Number))
 		}
 	}
+	p.agreement.Sealing.Keys.Tick()
 	p.clock.Tick()
 	p.epochs.Tick()
 	p.notices.Tick()

@@ -156,7 +156,7 @@ func (p *Producer) findStallCause() string {
 
 // findNotReadyReason covers a producer that follows the chain, but is not a full member yet.
 func (p *Producer) findNotReadyReason() string {
-	switch missing := cmp.Or(p.syncer.DescribeMissingHistory(), p.gossip.GetNotReadyReason()); {
+	switch missing := cmp.Or(p.syncer.DescribeMissingHistory(), p.gossip.GetNotReadyReason(), p.agreement.Sealing.Keys.GetNotReadyReason()); {
 	case missing != "":
 		return missing
 	case p.guard.IsSynchronized() && !p.guard.IsFinished():
@@ -180,6 +180,9 @@ func (p *Producer) findPartitionReason() string {
 
 // findExclusionReason tells why this producer takes no part in ordering, so that another gives receipts sooner, or returns "".
 func (p *Producer) findExclusionReason() string {
+	if reason := p.describeAbsenceFromProducers(); reason != "" {
+		return reason
+	}
 	if !p.guard.IsSynchronized() {
 		return "waiting for a quorum of producers"
 	}
@@ -190,6 +193,20 @@ func (p *Producer) findExclusionReason() string {
 		return tooSlowReason
 	}
 	return ""
+}
+
+// describeAbsenceFromProducers returns "" if this node is a producer of the current epoch.
+func (p *Producer) describeAbsenceFromProducers() string {
+	switch current, latest := p.node.GetCurrentEpoch(), p.node.Directory.GetLatestEpoch(); {
+	case current.IsProducer(p.node.Self):
+		return ""
+	case latest.IsProducer(p.node.Self):
+		return fmt.Sprintf("waiting to become a producer in epoch %d, at number %d", latest.Index, latest.FirstNumber)
+	case p.node.Directory.IsAdmitted(p.node.Self):
+		return "this producer has been replaced, and can be stopped"
+	default:
+		return fmt.Sprintf("not a producer of epoch %d; other nodes accept this one once an epoch with its key is announced", current.Index)
+	}
 }
 
 // GetStatus implements service.Node.

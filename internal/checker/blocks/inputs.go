@@ -20,8 +20,8 @@ const (
 
 // HandleAnnouncement keeps a producer's unverified certificate, in case a header names it.
 func (t *Table) HandleAnnouncement(sender wire.Peer, certificate *protocol.Certificate) {
-	if producer := slices.Index(t.Producers, sender); producer >= 0 && certificate.Header.Number+t.Chain.GetDepth() > t.Finality.GetHead().Header.Number {
-		t.announced[producer][certificate.Header.Number%protocol.MaxPipelineDepth] = certificate
+	if t.Directory.IsProducer(sender) && certificate.Header.Number+t.Chain.GetDepth() > t.Finality.GetHead().Header.Number {
+		t.announced.At(sender)[certificate.Header.Number%protocol.MaxPipelineDepth] = certificate
 		t.Advance()
 	}
 }
@@ -41,8 +41,8 @@ func (t *Table) resolveInputs(block *Block) {
 			block.Justification = &signer.Block{Sealed: block.Sealed, Parent: parent, Void: void, ResolvedLists: verified.ListSet}
 		}
 	}
-	for _, certificates := range t.announced {
-		announced := certificates[(header.Number-t.Chain.GetDepth())%protocol.MaxPipelineDepth]
+	for _, producer := range t.Producers {
+		announced := t.announced.At(producer)[(header.Number-t.Chain.GetDepth())%protocol.MaxPipelineDepth]
 		if block.named == nil && announced != nil && announced.Header.Number+t.Chain.GetDepth() == header.Number && announced.Hash() == header.ParentCertificateHash {
 			block.named = announced
 		}

@@ -60,15 +60,15 @@ type Table struct {
 	Options
 	// blocks is in order of arrival.
 	blocks []*Block
-	// announced is parallel to Producers, and holds each producer's latest unverified certificate for each of the next headers, which may name it.
-	announced [][protocol.MaxPipelineDepth]*protocol.Certificate
+	// announced holds each producer's latest unverified certificate for each of the next headers, which may name it.
+	announced wire.PeerTable[[protocol.MaxPipelineDepth]*protocol.Certificate]
 	// finalityDelay is the time from the seal of the latest final block to its certificate.
 	finalityDelay time.Duration
 }
 
 // NewTable returns an empty table.
 func NewTable(options Options) *Table {
-	return &Table{Options: options, announced: make([][protocol.MaxPipelineDepth]*protocol.Certificate, len(options.Producers))}
+	return &Table{Options: options}
 }
 
 func (t *Table) findBlock(hash protocol.Hash) *Block {
@@ -138,7 +138,10 @@ func (t *Table) HandleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
 	if !t.RequireEpoch(sender, number) {
 		return
 	}
-	t.Verify(sender, verification.ComputeKey(sealed), func() error { return t.Chain.GetEpoch(number).VerifySeal(sealed) }, func() {
+	t.VerifySeal(sender, number, sealed, func() {
+		if !t.Chain.GetEpoch(t.findNumber(&sealed.Header)).HasSealKeyOf(t.Chain.GetEpoch(number)) { // The parent has arrived meanwhile.
+			return
+		}
 		block := t.openBlock(sealed, sender)
 		if block == nil {
 			return
@@ -288,6 +291,9 @@ func (t *Table) advanceBlock(block *Block) {
 		// The header names a number of another epoch than its parent's child's, whose pool must void it.
 		stale := block
 		t.closeBlocks(func(other *Block) bool { return other == stale })
+		if !t.Chain.GetEpoch(t.findNumber(&stale.Sealed.Header)).HasSealKeyOf(stale.Epoch.Epoch) { // Replaced producers may have sealed it.
+			return
+		}
 		if block = t.openBlock(stale.Sealed, stale.source); block == nil {
 			return
 		}

@@ -59,8 +59,8 @@ type Options struct {
 // Voter implements blocks.Worker. Its methods run on the loop.
 type Voter struct {
 	*shared
-	// earlyBackups is parallel to Producers, and holds each producer's latest request for a header that has no session.
-	earlyBackups []*wire.BackupRequest
+	// earlyBackups holds each producer's latest request for a header that has no session.
+	earlyBackups map[wire.Peer]*wire.BackupRequest
 	finalNumber  uint64
 	// isOutpaced reports that the latest closed block was decided before its draw 0 buckets were verified.
 	isOutpaced bool
@@ -85,7 +85,7 @@ func New(options Options, finalNumber uint64) *Voter {
 		return options.NewBudget(float64(countPerRefill)/min(epoch.BlockInterval(), time.Second).Seconds(), burstRefillCount*countPerRefill)
 	}
 	backupsPerRefill := max(min(max(epoch.GetStake(options.Self), options.Signer.CountKeys()), int(epoch.BucketCount))*3/4, minBackupsPerRefill)
-	return &Voter{earlyBackups: make([]*wire.BackupRequest, len(options.Producers)), finalNumber: finalNumber, shared: &shared{
+	return &Voter{earlyBackups: map[wire.Peer]*wire.BackupRequest{}, finalNumber: finalNumber, shared: &shared{
 		Options: options, listSetBudget: newBudget(listSetsPerRefill), drawBudget: newBudget(drawsPerRefill), backupBudget: newBudget(backupsPerRefill),
 		sentVotes:   options.NewCounter("votes", "Votes signed and sent, backup votes included."),
 		backupVotes: options.NewCounter("backup_votes", "Votes signed for backup committees."),
@@ -130,24 +130,23 @@ func (v *Voter) RequestVote(block *blocks.Block, producer wire.Peer, set protoco
 	s.openBallot(producer, set)
 	s.resendSignatures(producer)
 	// Every producer requests backups, but only some send this host the header.
-	for requester, request := range v.earlyBackups {
-		if request != nil && request.HeaderHash == block.Hash {
-			v.earlyBackups[requester] = nil
-			v.HandleBackupRequest(v.Producers[requester], request)
+	for _, requester := range v.Producers {
+		if request := v.earlyBackups[requester]; request != nil && request.HeaderHash == block.Hash {
+			delete(v.earlyBackups, requester)
+			v.HandleBackupRequest(requester, request)
 		}
 	}
 }
 
 // HandleBackupRequest takes a request of any peer, which may precede its header.
 func (v *Voter) HandleBackupRequest(sender wire.Peer, request *wire.BackupRequest) {
-	requester := slices.Index(v.Producers, sender)
-	if requester < 0 || v.IsDecided(request.Height) || len(request.Committees) > maxRequestedDrawCount*int(v.GetCurrentEpoch().BucketCount) {
+	if !v.Directory.IsProducer(sender) || v.IsDecided(request.Height) || len(request.Committees) > maxRequestedDrawCount*int(v.GetCurrentEpoch().BucketCount) {
 		return
 	}
 	if s := v.findSession(request.HeaderHash); s != nil {
 		s.handleBackupRequest(sender, request)
 	} else {
-		v.earlyBackups[requester] = request
+		v.earlyBackups[sender] = request
 	}
 }
 
@@ -168,9 +167,9 @@ func (v *Voter) Tick() {
 			s.repeatVoidVote()
 		}
 	}
-	for producer, request := range v.earlyBackups {
-		if request != nil && !v.IsDecided(request.Height) {
-			v.Network.Send(&wire.SealedBlockRequest{HeaderHash: request.HeaderHash}, v.Producers[producer])
+	for _, producer := range v.Producers {
+		if request := v.earlyBackups[producer]; request != nil && !v.IsDecided(request.Height) {
+			v.Network.Send(&wire.SealedBlockRequest{HeaderHash: request.HeaderHash}, producer)
 		}
 	}
 }

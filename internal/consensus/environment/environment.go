@@ -154,6 +154,16 @@ func (e *Environment) Verify(sender wire.Peer, key verification.Key, check func(
 	}, onValid)
 }
 
+// VerifySeal is Verify for a seal in the epoch of number, which follows the parent's if that is known. Only a result in the
+// epoch that the header names is remembered, because epochs can have different seal keys.
+func (e *Environment) VerifySeal(sender wire.Peer, number uint64, sealed *protocol.SealedHeader, onValid func()) {
+	epoch, key := e.Chain.GetEpoch(number), verification.ComputeKey(sealed)
+	if !epoch.HasSealKeyOf(e.Chain.GetEpoch(sealed.Header.Number)) {
+		key = verification.Key{}
+	}
+	e.Verify(sender, key, func() error { return epoch.VerifySeal(sealed) }, onValid)
+}
+
 // Serve builds and sends an answer outside the loop, within the requester's share of the jobs. A nil answer sends
 // nothing. An error is logged, and the requester asks another node.
 func (e *Environment) Serve(requester wire.Peer, buildAnswer func() (wire.Message, error)) {

@@ -36,7 +36,7 @@ const (
 type Options struct {
 	*environment.Environment
 	Store *epochstore.Store
-	// Sources are the producers, or a gateway's upstreams. Requests also go to random hosts.
+	// Sources are a gateway's upstreams, or nil for the producers. Requests also go to random hosts.
 	Sources []wire.Peer
 	// OnChange runs after the follower has learned a record or added an epoch, never within one of its exported methods.
 	OnChange func()
@@ -277,7 +277,11 @@ func (f *Follower) serveRequest(sender wire.Peer, request wire.Message) {
 
 // samplePeers returns a random source and a random host.
 func (f *Follower) samplePeers() []wire.Peer {
-	return append(wire.SamplePeers(f.Network.IsConnected, f.Random, f.Sources, 1), f.SampleHosts(1)...)
+	sources := f.Sources
+	if sources == nil {
+		sources = f.Producers
+	}
+	return append(wire.SamplePeers(f.Network.IsConnected, f.Random, sources, 1), f.SampleHosts(1)...)
 }
 
 // isDue reports whether Loop.Elapsed has reached *deadline, and if so moves *deadline to interval from now.

@@ -1,8 +1,8 @@
 package blocksync
 
 import (
+	"cmp"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,8 +28,9 @@ const (
 type Server struct {
 	*environment.Environment
 	ledger *ledger.Ledger
-	// snapshots has an element for each producer, and a last one that all gateways share.
-	snapshots []servedSnapshot
+	// snapshots has an element for each producer that has asked. All gateways share gatewaySnapshot.
+	snapshots       map[wire.Peer]*servedSnapshot
+	gatewaySnapshot servedSnapshot
 }
 
 type servedSnapshot struct {
@@ -44,9 +45,7 @@ type servedSnapshot struct {
 
 // NewServer returns the server of ledger.
 func NewServer(environment *environment.Environment, ledger *ledger.Ledger) *Server {
-	s := &Server{Environment: environment, ledger: ledger, snapshots: make([]servedSnapshot, len(environment.Directory.ListProducers())+1)}
-	s.snapshots[len(s.snapshots)-1].maxAge = maxSharedSnapshotAge
-	return s
+	return &Server{Environment: environment, ledger: ledger, snapshots: map[wire.Peer]*servedSnapshot{}, gatewaySnapshot: servedSnapshot{maxAge: maxSharedSnapshotAge}}
 }
 
 // HandleMessage reports whether message is a request for a Server, and answers it if so. Hosts get only certificates.
@@ -55,8 +54,10 @@ func (s *Server) HandleMessage(requester wire.Peer, message wire.Message) bool {
 	case *wire.FinalRequest:
 		s.Serve(requester, func() (wire.Message, error) { return s.answerRequest(nil, message) })
 	case *wire.BlocksRequest, *wire.SnapshotRequest, *wire.SnapshotChunkRequest:
-		if index := slices.Index(s.Directory.ListProducers(), requester); index >= 0 {
-			s.Serve(requester, func() (wire.Message, error) { return s.answerRequest(&s.snapshots[index], message) })
+		if s.Directory.IsProducer(requester) {
+			served := cmp.Or(s.snapshots[requester], &servedSnapshot{})
+			s.snapshots[requester] = served
+			s.Serve(requester, func() (wire.Message, error) { return s.answerRequest(served, message) })
 		}
 	default:
 		return false
@@ -74,7 +75,7 @@ func (s *Server) AnswerGateway(request wire.Message) (wire.Message, error) {
 		lists, err := s.ledger.Store.FindLists(request.Hashes)
 		return &wire.StoredLists{Lists: lists}, err
 	}
-	return s.answerRequest(&s.snapshots[len(s.snapshots)-1], request)
+	return s.answerRequest(&s.gatewaySnapshot, request)
 }
 
 func (s *Server) answerRequest(served *servedSnapshot, message wire.Message) (wire.Message, error) {
@@ -167,18 +168,29 @@ func (s *Server) readChunk(served *servedSnapshot, request *wire.SnapshotChunkRe
 
 // Tick closes the idle snapshots.
 func (s *Server) Tick() {
-	for index := range s.snapshots {
-		served := &s.snapshots[index]
-		if deadline := served.idleDeadline.Load(); deadline != 0 && int64(s.Loop.Elapsed()) > deadline && served.idleDeadline.CompareAndSwap(deadline, 0) {
-			s.Loop.Go(func() func() {
-				served.mutex.Lock()
-				defer served.mutex.Unlock()
-				if served.idleDeadline.Load() == 0 {
-					served.close()
-				}
-				return nil
-			})
+	for _, producer := range s.Producers {
+		if served := s.snapshots[producer]; served != nil {
+			s.closeIfIdle(served)
 		}
+	}
+	s.closeIfIdle(&s.gatewaySnapshot)
+	for producer, served := range s.snapshots { // A replaced producer's is closed last, in any order.
+		if !s.Directory.IsAdmitted(producer) {
+			s.closeIfIdle(served)
+		}
+	}
+}
+
+func (s *Server) closeIfIdle(served *servedSnapshot) {
+	if deadline := served.idleDeadline.Load(); deadline != 0 && int64(s.Loop.Elapsed()) > deadline && served.idleDeadline.CompareAndSwap(deadline, 0) {
+		s.Loop.Go(func() func() {
+			served.mutex.Lock()
+			defer served.mutex.Unlock()
+			if served.idleDeadline.Load() == 0 {
+				served.close()
+			}
+			return nil
+		})
 	}
 }
 

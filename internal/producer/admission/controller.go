@@ -48,7 +48,7 @@ type Controller struct {
 	intake intake
 	// incomingCount is the last result of countIncomingTransfers.
 	incomingCount int
-	peers         []peerState // Indexed by handle.
+	peers         wire.PeerTable[peerState]
 	estimator     capacityEstimator
 	// retryLimit bounds the blocks from a proposal timeout until the next commit. It is 0 at other times.
 	retryLimit int
@@ -78,7 +78,7 @@ func New(options Options) *Controller {
 	}
 	c := &Controller{
 		Options: options, Pool: mempool.New(poolConfig, options.Ledger, mempool.NewHead(&options.Ledger.Store.GetHead().Header)),
-		recipients: options.Producers, peers: make([]peerState, options.Directory.CountMembers()), estimator: newCapacityEstimator(parameters, proposal.CountFullBlock(parameters)),
+		recipients: options.Producers, estimator: newCapacityEstimator(parameters, proposal.CountFullBlock(parameters)),
 		admittedTransfers: options.NewCounter("admitted_transfers", "Submitted transfers that entered the mempool."),
 		refusedTransfers:  options.NewCounter("refused_transfers", "Submitted transfers that were refused."),
 		droppedTransfers:  options.NewCounter("dropped_forwarded_transfers", "Forwarded transfers that were dropped before verification."),
@@ -100,7 +100,7 @@ func New(options Options) *Controller {
 }
 
 // HandleConnect notes that producer may have missed forwarded transfers.
-func (c *Controller) HandleConnect(producer wire.Peer) { c.peers[producer].mayLackTransfers = true }
+func (c *Controller) HandleConnect(producer wire.Peer) { c.peers.At(producer).mayLackTransfers = true }
 
 // GetGoingFee returns the lowest fee that is ahead of the congestion. It is safe for concurrent use.
 func (c *Controller) GetGoingFee() uint64 {

@@ -55,13 +55,11 @@ func (c *Controller) ForwardTransfers() {
 // sender's nonces stay split between the sides of a partition (journal/mempool.md). It waits until the producer has
 // caught up, so that the transfers neither delay its blocks nor look like nonce gaps.
 func (c *Controller) ResendTransfersIfDue(producer wire.Peer, heartbeat *wire.Heartbeat) {
-	peer, head := &c.peers[producer], c.Ledger.Store.GetHead().Header.Number
+	peer, head := c.peers.At(producer), c.Ledger.Store.GetHead().Header.Number
 	lag := head - min(head, heartbeat.FinalNumber)
 	if isFarBehind := lag > 1+c.GetCurrentEpoch().CountBlocks(maxForwardingLag); isFarBehind != peer.isFarBehind {
 		peer.isFarBehind, peer.mayLackTransfers = isFarBehind, true
-		c.mutex.Lock()
-		c.recipients = slices.DeleteFunc(slices.Clone(c.Producers), func(other wire.Peer) bool { return c.peers[other].isFarBehind })
-		c.mutex.Unlock()
+		c.UpdateRecipients()
 	}
 	if peer.mayLackTransfers && lag <= 1 && c.IsTimerDue(&peer.nextTransferResend, transferResendInterval) {
 		peer.mayLackTransfers = false
@@ -73,4 +71,11 @@ func (c *Controller) sendTransfers(transfers []protocol.Transfer, producers ...w
 	for batch := range slices.Chunk(transfers, forwardBatchSize) {
 		c.Network.Send(&wire.Transfers{Transfers: batch}, producers...)
 	}
+}
+
+// UpdateRecipients applies a change of the producers, or of their lag.
+func (c *Controller) UpdateRecipients() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.recipients = slices.DeleteFunc(slices.Clone(c.Producers), func(other wire.Peer) bool { return c.peers.At(other).isFarBehind })
 }

@@ -61,7 +61,7 @@ func (c *Controller) admit(entries []*mempool.Entry, origin mempool.Origin) []er
 
 // HandleForwardedTransfers queues the transfers that another producer admitted.
 func (c *Controller) HandleForwardedTransfers(sender wire.Peer, transfers []protocol.Transfer) {
-	peer := &c.peers[sender]
+	peer := c.peers.At(sender)
 	if c.Uptime < peer.ignoreTransfersUntil || peer.queuedTransfers+len(transfers) > maxQueuedTransfers {
 		c.droppedTransfers.Add(float64(len(transfers)))
 		return
@@ -79,7 +79,7 @@ func (c *Controller) updateBacklog() {
 	epoch := c.GetCurrentEpoch()
 	lengths := make([]int, len(epoch.Producers))
 	for index, producer := range epoch.ProducerPeers {
-		lengths[index] = c.peers[producer].queuedTransfers
+		lengths[index] = c.peers.At(producer).queuedTransfers
 	}
 	c.incomingCount = countIncomingTransfers(lengths, epoch.GetFaultLimit())
 	c.Pool.SetBacklog(c.estimator.getBacklogLimit(c.Pool.GetExecutableCount(), c.incomingCount), c.incomingCount)
@@ -135,7 +135,7 @@ func (c *Controller) startIntakeJobs() {
 
 func (c *Controller) finishIntakeJob(number int, batches []forwardedBatch, errs []error) {
 	for _, batch := range batches {
-		peer, count := &c.peers[batch.sender], len(batch.transfers)
+		peer, count := c.peers.At(batch.sender), len(batch.transfers)
 		peer.queuedTransfers -= count
 		if index := slices.IndexFunc(errs[:count], func(err error) bool { return errors.Is(err, protocol.ErrInvalid) }); index >= 0 {
 			peer.ignoreTransfersUntil = c.Uptime + badForwarderDelay

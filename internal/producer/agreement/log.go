@@ -105,10 +105,16 @@ func OpenLog(environment *environment.Environment, fileSystem storage.FileSystem
 }
 
 // isForeignRecord checks the record's last message. That is this producer's, unless the record is a decision's quorum.
+// A record names no number, so any of the chain's producer sets may have signed it.
 func (l *Log) isForeignRecord(record *logRecord) bool {
-	last := &record.Messages[len(record.Messages)-1]
-	epoch := l.environment.GetCurrentEpoch()
-	return len(record.Messages) == 1 && int(last.Signer) != epoch.GetProducerIndex(l.environment.Self) || !isAuthentic(l.environment.Chain, epoch.Epoch, record.InstanceID, last)
+	chain, last := l.environment.Chain, &record.Messages[len(record.Messages)-1]
+	return !slices.ContainsFunc(chain.ListEpochs(), func(epoch *protocol.Epoch) bool {
+		if epoch.Record != nil && epoch.Record.Configuration == nil {
+			return false
+		}
+		ownIndex := l.environment.Directory.GetEpoch(epoch.FirstNumber).GetProducerIndex(l.environment.Self)
+		return ownIndex >= 0 && (len(record.Messages) > 1 || int(last.Signer) == ownIndex) && isAuthentic(chain, epoch, record.InstanceID, last)
+	})
 }
 
 func (l *Log) discard(cause error) error {

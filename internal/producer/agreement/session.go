@@ -100,7 +100,7 @@ func NewSession(instance *instance.Instance, options *Options, dueDelay time.Dur
 		s.reserveIfDue()
 		s.BuildIfReady()
 	})
-	config := ordering.Config{Schedule: s.Schedule, ProducerCount: len(s.Epoch.Producers), Self: s.GetOwnIndex(), Passive: true}
+	config := ordering.Config{Schedule: s.Schedule, ProducerCount: len(s.Epoch.Producers), Self: max(s.GetOwnIndex(), 0), Passive: true}
 	machine, actions := ordering.Start(config, dropSupersededReservation(options.Log.listMessages(s.ID), config.Self))
 	s.machine = machine
 	s.executeActions(actions)
@@ -117,6 +117,9 @@ func (s *Session) Close() {
 func (s *Session) newOrdering(messages ...ordering.Message) *wire.Ordering {
 	return &wire.Ordering{Height: s.Height, ParentHash: s.ID.ParentHash, Messages: encodeOrderingMessages(messages...), NextLeader: s.getLeadersNomination()}
 }
+
+// CanVote reports whether this node is a producer of the instance's epoch, and has its seal share. Otherwise it must not call Activate.
+func (s *Session) CanVote() bool { return s.options.Sealing.Keys.FindShare(s.Epoch) != nil }
 
 // IsVoting reports whether Activate was called.
 func (s *Session) IsVoting() bool { return !s.machine.IsPassive() }
@@ -163,6 +166,9 @@ func (s *Session) HasReleasedShare() bool { return s.IsOpen() && s.sealer.HasRel
 
 // HandleMessage takes another producer's message for this instance.
 func (s *Session) HandleMessage(sender wire.Peer, message wire.Message) {
+	if !s.IsAmongProducers(sender) {
+		return
+	}
 	switch message := message.(type) {
 	case *wire.Ordering:
 		s.setNomination(sender, message.NextLeader)

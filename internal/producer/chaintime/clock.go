@@ -147,7 +147,7 @@ func (c *Clock) getProducersTime() int64 {
 		return 0
 	}
 	var times []int64
-	for _, producer := range c.Producers {
+	for _, producer := range c.liveness.ListOthers() {
 		if heartbeat := c.liveness.GetHeartbeat(producer); heartbeat != nil {
 			times = append(times, heartbeat.ReferenceMS)
 		}

@@ -56,8 +56,13 @@ func New(environment *environment.Environment, parent *protocol.Header, changes 
 // IsOpen reports whether the instance has not ended.
 func (i *Instance) IsOpen() bool { return !i.Loop.IsClosed() }
 
-// GetOwnIndex returns the index of this producer in Epoch.
+// GetOwnIndex returns the index of this producer in Epoch, or -1 before it joins and after it has been replaced.
 func (i *Instance) GetOwnIndex() int { return i.Epoch.GetProducerIndex(i.Self) }
+
+// IsAmongProducers reports whether both this node and peer are producers of Epoch. Any other only fetches the final block.
+func (i *Instance) IsAmongProducers(peer wire.Peer) bool {
+	return i.Epoch.IsProducer(i.Self) && i.Epoch.IsProducer(peer)
+}
 
 // GetLeaderIndex returns the index of the producer that leads round.
 func (i *Instance) GetLeaderIndex(round int32) int {

@@ -167,9 +167,10 @@ func (t *Table) PredictLeader(height uint64) wire.Peer {
 	if t.findNomination(epoch, height) == nil {
 		schedule.FirstLeader = t.Nominate(epoch, height, t.GetSchedule(epoch, height-1).FirstLeader)
 	}
-	for round := int32(0); ; round++ {
+	for round := range int32(len(epoch.Producers) + 1) {
 		if leader := epoch.ProducerPeers[schedule.GetLeader(round, len(epoch.Producers))]; !t.IsSuspected(leader) {
 			return leader
 		}
 	}
+	return epoch.ProducerPeers[schedule.FirstLeader]
 }

@@ -97,7 +97,7 @@ func (t *Table) getResponseDelay(producer wire.Peer) time.Duration {
 // computeQuorumDelay returns the longest delay within the fastest quorum, which includes this producer.
 func (t *Table) computeQuorumDelay(getDelay func(wire.Peer) time.Duration) time.Duration {
 	delays := make([]time.Duration, 1, 1+len(t.Producers))
-	for _, producer := range t.Producers {
+	for _, producer := range t.ListOthers() {
 		delays = append(delays, getDelay(producer))
 	}
 	slices.Sort(delays)
@@ -125,7 +125,7 @@ func (t *Table) Tick(allowance time.Duration, isVoting bool) {
 	isSkipping := func(heartbeat *wire.Heartbeat) bool {
 		return heartbeat.LateProducers>>epoch.GetProducerIndex(t.Self)&1 == 1 && bits.OnesCount64(heartbeat.LateProducers) <= epoch.GetFaultLimit()
 	}
-	if !isVoting || t.CountMatches(isSkipping) <= epoch.GetFaultLimit() {
+	if !isVoting || t.CountSelf() == 0 || t.CountMatches(isSkipping) <= epoch.GetFaultLimit() {
 		t.skippedSince = t.Loop.Elapsed()
 	}
 	t.isTooSlow = t.Loop.Elapsed()-t.skippedSince >= minSkippedTime

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
@@ -19,6 +20,9 @@ const (
 // Table holds what this producer knows of the others. Its methods run on the loop.
 type Table struct {
 	*environment.Environment
+	// others caches ListOthers for othersEpoch.
+	others      []wire.Peer
+	othersEpoch *membership.Epoch
 	// peers is indexed by handle.
 	peers wire.PeerTable[peerState]
 	// proposalDelays, sealDelays and validationTime determine timeout.
@@ -59,6 +63,18 @@ func NewTable(environment *environment.Environment, maxTimeout time.Duration) *T
 	}
 }
 
+// ListOthers returns the current epoch's producers but this one. Only they count toward a quorum, although a producer
+// also exchanges heartbeats with those of the previous and the next epoch. The caller must not modify the result.
+func (t *Table) ListOthers() []wire.Peer {
+	if epoch := t.GetCurrentEpoch(); epoch != t.othersEpoch {
+		t.othersEpoch, t.others = epoch, slices.DeleteFunc(slices.Clone(epoch.ProducerPeers), func(peer wire.Peer) bool { return peer == t.Self })
+	}
+	return t.others
+}
+
+// CountSelf returns 1 if this node is a producer of the current epoch, and otherwise 0.
+func (t *Table) CountSelf() int { return len(t.GetCurrentEpoch().Producers) - len(t.ListOthers()) }
+
 // HandleHeartbeat records a producer's heartbeat.
 func (t *Table) HandleHeartbeat(producer wire.Peer, heartbeat *wire.Heartbeat) {
 	t.peers.At(producer).heartbeat, t.peers.At(producer).lastHeard = heartbeat, t.Uptime
@@ -81,7 +97,7 @@ func (t *Table) GetHeartbeat(producer wire.Peer) *wire.Heartbeat {
 
 // CountMatches returns the count of other producers for which GetHeartbeat returns a heartbeat that matches.
 func (t *Table) CountMatches(matches func(*wire.Heartbeat) bool) (count int) {
-	for _, producer := range t.Producers {
+	for _, producer := range t.ListOthers() {
 		if heartbeat := t.GetHeartbeat(producer); heartbeat != nil && matches(heartbeat) {
 			count++
 		}
@@ -92,8 +108,8 @@ func (t *Table) CountMatches(matches func(*wire.Heartbeat) bool) (count int) {
 // CountHeardWithin returns the count of producers, this one included, whose last heartbeat is at most maxAge old.
 // The start counts as a heartbeat of each.
 func (t *Table) CountHeardWithin(maxAge time.Duration) int {
-	count := 1
-	for _, producer := range t.Producers {
+	count := t.CountSelf()
+	for _, producer := range t.ListOthers() {
 		if t.Uptime-t.peers.At(producer).lastHeard <= maxAge {
 			count++
 		}
@@ -118,5 +134,5 @@ func (t *Table) IsAbsent(producer wire.Peer) bool {
 
 // ListSuspected returns the producers for which IsSuspected holds.
 func (t *Table) ListSuspected() []wire.Peer {
-	return slices.DeleteFunc(slices.Clone(t.Producers), func(producer wire.Peer) bool { return !t.IsSuspected(producer) })
+	return slices.DeleteFunc(slices.Clone(t.ListOthers()), func(producer wire.Peer) bool { return !t.IsSuspected(producer) })
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/ledger/blocksync"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -68,14 +69,19 @@ func (g *Guard) IsFinished() bool { return g.isFinished }
 // WillVote reports whether this producer votes in session once it hears from a quorum, so that its round is not skipped.
 func (g *Guard) WillVote(session *agreement.Session) bool {
 	// A log that begins above the session is ahead of the store, so later blocks are final.
-	return session.IsVoting() || !g.isRetired && session.Height >= g.log.GetFirstHeight() && (g.isFinished || !g.isSynchronized && session.Height <= g.trustedHeight)
+	return session.IsVoting() || !g.isRetired && session.CanVote() && session.Height >= g.log.GetFirstHeight() && (g.isFinished || !g.isSynchronized && session.Height <= g.trustedHeight)
 }
 
 // Retire makes this producer abstain in every instance in which it does not vote yet.
 func (g *Guard) Retire() { g.isRetired = true }
 
-// HandleCatchUp runs after a block was fetched, which shows that the synchronized height was not the network's.
-func (g *Guard) HandleCatchUp() { g.isSynchronized = g.isFinished }
+// HandleCatchUp runs after a block of epoch was fetched, which shows that the synchronized height was not the network's.
+// A node outside the producer set fetches every block.
+func (g *Guard) HandleCatchUp(epoch *membership.Epoch) {
+	if epoch.IsProducer(g.Self) {
+		g.isSynchronized = g.isFinished
+	}
+}
 
 // Advance activates the open sessions in which this producer may vote. sessions is ascending by height.
 // It runs when a session starts, and on each tick and heartbeat.
@@ -91,7 +97,7 @@ func (g *Guard) Advance(sessions []*agreement.Session) {
 		}
 	}
 	mayHaveLostSeal := !g.isFinished && !base.IsVoting() || base.Height <= g.loggedHeight
-	if mayHaveLostSeal && !base.IsSealed() && g.backlog.IsEmpty() && g.Uptime >= base.DueUptime+g.queryDelay {
+	if mayHaveLostSeal && base.CanVote() && !base.IsSealed() && g.backlog.IsEmpty() && g.Uptime >= base.DueUptime+g.queryDelay {
 		g.querySeal(base)
 	}
 }
@@ -101,7 +107,7 @@ func (g *Guard) Advance(sessions []*agreement.Session) {
 // no later one has a vote.
 func (g *Guard) synchronize(height uint64) bool {
 	isNotAhead := func(heartbeat *wire.Heartbeat) bool { return heartbeat.Height <= height }
-	if !g.backlog.IsEmpty() || 1+g.liveness.CountMatches(isNotAhead) < g.GetCurrentEpoch().ProducerQuorum() {
+	if !g.backlog.IsEmpty() || g.liveness.CountSelf()+g.liveness.CountMatches(isNotAhead) < g.GetCurrentEpoch().ProducerQuorum() {
 		return false
 	}
 	if g.isSynchronized = true; height > g.trustedHeight {
@@ -112,7 +118,7 @@ func (g *Guard) synchronize(height uint64) bool {
 }
 
 func (g *Guard) activate(session *agreement.Session) {
-	if !g.isRetired && !session.IsVoting() && session.Height >= g.log.GetFirstHeight() && session.GetNumber() > g.backlog.GetHighestNumber() {
+	if !g.isRetired && session.CanVote() && !session.IsVoting() && session.Height >= g.log.GetFirstHeight() && session.GetNumber() > g.backlog.GetHighestNumber() {
 		session.Activate()
 	}
 }

@@ -27,9 +27,9 @@ type ownShare struct {
 
 // Options holds what the Sealer of every instance shares.
 type Options struct {
-	SealKey protocol.SealKey
-	// HasSentBadShare has an element for each producer. Such a producer's shares are combined last.
-	HasSentBadShare []bool
+	Keys *Keyring
+	// HasSentBadShare marks the producers whose shares are combined last.
+	HasSentBadShare map[wire.Peer]bool
 	// Halt stops the producer.
 	Halt func(reason string)
 }
@@ -69,8 +69,9 @@ func (s *Sealer) PrepareShare(hash protocol.Hash) {
 	}
 	share := &ownShare{message: wire.SealShare{Height: s.Height, ParentHash: s.ID.ParentHash, HeaderHash: hash}}
 	s.own[hash] = share
+	key := s.Keys.FindShare(s.Epoch) // A session votes only with it.
 	s.Loop.Go(func() func() {
-		share.message.Signature = s.SealKey.Sign(s.Chain.BuildSealMessage(hash))
+		share.message.Signature = key.Sign(s.Chain.BuildSealMessage(hash))
 		return func() {
 			share.isSigned = true
 			s.sendIfReady(share)
@@ -127,7 +128,7 @@ func (s *Sealer) selectShares() []*sealShare {
 		for _, share := range usable {
 			switch {
 			case share.headerHash != first.headerHash:
-			case s.HasSentBadShare[share.Producer] && !share.isVerified:
+			case s.HasSentBadShare[s.Epoch.ProducerPeers[share.Producer]] && !share.isVerified:
 				suspect = append(suspect, share)
 			default:
 				trusted = append(trusted, share)
@@ -168,13 +169,13 @@ func (s *Sealer) combineShares() {
 
 func (s *Sealer) discardBadShares(selected []*sealShare, isValid []bool) {
 	if !slices.Contains(isValid, false) {
-		s.Halt("valid seal shares do not combine to the seal key of the genesis")
+		s.Halt("valid seal shares do not combine to the epoch's seal key")
 		return
 	}
 	for index, share := range selected {
 		share.isVerified, share.isInvalid = isValid[index], !isValid[index]
 		if share.isInvalid {
-			s.HasSentBadShare[share.Producer] = true
+			s.HasSentBadShare[s.Epoch.ProducerPeers[share.Producer]] = true
 			s.Logger.Warn("invalid seal share", "height", s.Height, "producer", share.Producer)
 		}
 	}

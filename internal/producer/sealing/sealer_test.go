@@ -28,7 +28,9 @@ func TestDecidedShareIsResentAlthoughAnEarlierShareIsSignedLast(t *testing.T) {
 	chain, scheduler, network := testchain.New(testchain.NewOptions()), looptest.NewScheduler(1), &shareRecorder{}
 	loop := scheduler.NewLoop()
 	node := environment.New(loop, environment.Options{Chain: chain.Chain, Network: network})
-	options := &sealing.Options{SealKey: chain.SealKeys[0], HasSentBadShare: make([]bool, len(chain.SealKeys))}
+	options := &sealing.Options{
+		Keys: sealing.NewKeyring(node, chain.SealKeys[0], nil), HasSentBadShare: map[wire.Peer]bool{},
+	}
 	sealer := sealing.New(instance.New(node, &chain.GenesisBlock.Header, nil, nil), options, nil)
 	precommitted, decided := protocol.Hash{1}, protocol.Hash{2}
 	loop.MinWorkDelay = time.Second

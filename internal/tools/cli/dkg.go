@@ -29,14 +29,17 @@ func newDKGCommand() *cobra.Command {
 			}
 			return err
 		})
+	var keepsShares bool
 	finish := newCeremonyCommand("finish", "Round 2: check every deal, store the seal share and write this producer's confirmation",
 		func(ceremony *dkg.Ceremony, keysPath string, result *ceremonyResult) error {
+			ceremony.KeepsShares = keepsShares
 			outcome, path, err := ceremony.Finish(keysPath)
 			if err == nil {
 				result.File, result.SealKey = path, outcome.SealKey
 			}
 			return err
 		})
+	finish.Flags().BoolVar(&keepsShares, "keep-shares", false, "add the share to those of earlier ceremonies, to change a running chain's producers")
 	return newGroupCommand("dkg", "Generate the producers' threshold key together, so that nobody learns it", deal, finish)
 }
 

@@ -45,6 +45,8 @@ type Ceremony struct {
 	Session protocol.Hash
 	// Producers is in genesis order.
 	Producers []*keys.Identity
+	// KeepsShares lets Finish add a share to keys that have one of another ceremony.
+	KeepsShares bool
 
 	directory string
 	nodes     []pedersen.Node

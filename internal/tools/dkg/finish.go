@@ -66,7 +66,12 @@ func (c *Ceremony) Finish(keysPath string) (*Result, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	if err := keys.AddSealShare(keysPath, sealShare); err != nil {
+	if c.KeepsShares {
+		err = keys.AddLaterSealShare(keysPath, c.Session, sealShare)
+	} else {
+		err = keys.AddSealShare(keysPath, sealShare)
+	}
+	if err != nil {
 		return nil, "", err
 	}
 	signature := private.NodeKey.Sign(c.buildConfirmationMessage(result))

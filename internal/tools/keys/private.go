@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
@@ -21,17 +23,20 @@ type Private struct {
 	NodeKey protocol.PrivateKey
 	// SealShare is a producer's share of the seal key. It is nil until a key generation ceremony has finished.
 	SealShare *bls.SecretKey
+	// LaterSealShares holds the shares for later producer sets, by the session of their ceremony.
+	LaterSealShares map[protocol.Hash]*bls.SecretKey
 	// CheckerKeys holds a host's keys in pool order.
 	CheckerKeys []*bls.SecretKey
 }
 
 type privateFile struct {
-	Format      string   `json:"format"`
-	Role        api.Role `json:"role"`
-	Name        string   `json:"name"`
-	NodeSeed    []byte   `json:"node_seed"`
-	SealShare   []byte   `json:"seal_share,omitempty"`
-	CheckerKeys [][]byte `json:"checker_keys,omitempty"`
+	Format          string                   `json:"format"`
+	Role            api.Role                 `json:"role"`
+	Name            string                   `json:"name"`
+	NodeSeed        []byte                   `json:"node_seed"`
+	SealShare       []byte                   `json:"seal_share,omitempty"`
+	LaterSealShares map[protocol.Hash][]byte `json:"later_seal_shares,omitempty"`
+	CheckerKeys     [][]byte                 `json:"checker_keys,omitempty"`
 }
 
 // GenerateEntropy returns 32 bytes from the operating system's random number generator.
@@ -94,6 +99,13 @@ func (f *privateFile) parse() (private *Private, err error) {
 			return nil, fmt.Errorf("seal_share: %w", err)
 		}
 	}
+	for session, encoded := range f.LaterSealShares {
+		share, err := bls.ParseSecretKey(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("later_seal_shares[%s]: %w", session, err)
+		}
+		private.putLaterSealShare(session, share)
+	}
 	for index, encoded := range f.CheckerKeys {
 		key, err := bls.ParseSecretKey(encoded)
 		if err != nil {
@@ -113,7 +125,10 @@ func checkRole(role api.Role, checkerCount int) error {
 
 func (p *Private) encode() durablefile.JSON {
 	seed := p.NodeKey.Seed()
-	file := privateFile{Format: privateFormat, Role: p.Role, Name: p.Name, NodeSeed: seed[:]}
+	file := privateFile{Format: privateFormat, Role: p.Role, Name: p.Name, NodeSeed: seed[:], LaterSealShares: map[protocol.Hash][]byte{}}
+	for session, share := range p.LaterSealShares {
+		file.LaterSealShares[session] = share.Bytes()
+	}
 	if p.SealShare != nil {
 		file.SealShare = p.SealShare.Bytes()
 	}
@@ -135,8 +150,41 @@ func AddSealShare(path string, share *bls.SecretKey) error {
 		return err
 	}
 	if private.SealShare != nil && private.SealShare.PublicKey().Bytes() != share.PublicKey().Bytes() {
-		return fmt.Errorf("%s already has another seal share; make new keys for a new ceremony", path)
+		return fmt.Errorf("%s already has another seal share; make new keys to repeat a ceremony, or pass --keep-shares if this one changes a running chain's producers", path)
 	}
 	private.SealShare = share
 	return durablefile.Replace(path, durablefile.Private, private.encode())
+}
+
+// AddLaterSealShare is AddSealShare for a producer that keeps its shares of other ceremonies. It stores one share for each session.
+func AddLaterSealShare(path string, session protocol.Hash, share *bls.SecretKey) error {
+	private, err := LoadPrivate(path)
+	if err != nil {
+		return err
+	}
+	if private.SealShare == nil {
+		return AddSealShare(path, share)
+	}
+	if stored := private.LaterSealShares[session]; stored != nil && stored.PublicKey().Bytes() != share.PublicKey().Bytes() {
+		return fmt.Errorf("%s already has another seal share of session %s, so a deal file has changed", path, session)
+	}
+	private.putLaterSealShare(session, share)
+	return durablefile.Replace(path, durablefile.Private, private.encode())
+}
+
+func (p *Private) putLaterSealShare(session protocol.Hash, share *bls.SecretKey) {
+	if p.LaterSealShares == nil {
+		p.LaterSealShares = map[protocol.Hash]*bls.SecretKey{}
+	}
+	p.LaterSealShares[session] = share
+}
+
+// FindSealShare returns the share with the public key shareKey, or nil.
+func (p *Private) FindSealShare(shareKey protocol.BLSKey) *bls.SecretKey {
+	for _, share := range append(slices.Collect(maps.Values(p.LaterSealShares)), p.SealShare) {
+		if share != nil && share.PublicKey().Bytes() == shareKey {
+			return share
+		}
+	}
+	return nil
 }
