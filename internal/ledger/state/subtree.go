@@ -135,6 +135,7 @@ func assembleState[T any](a *assembler, c *cut[T], number uint64) *State {
 		t.setChildren(id, left, right)
 		return id
 	})[0]
+	t.setShortcuts()
 	s := &State{version: version{tree: t, number: number, root: t.getHash(t.root), branchCount: uint32(t.branches.length), leafCount: uint32(t.leaves.length)}}
 	s.deposits.droppedCount = s.findSlot(treasuryKey).Nonce
 	return s

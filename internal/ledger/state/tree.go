@@ -1,6 +1,11 @@
 package state
 
-import "github.com/sitarapay/bucketchain/protocol/trie"
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
 
 // nodeID identifies a subtree of a tree: emptyID, a branch's index plus one, or a leaf's index with leafFlag set.
 // Nodes are updated in place and never freed, so an ID stays valid for the life of its tree.
@@ -31,6 +36,30 @@ type tree struct {
 	branches arena[branch]
 	leaves   arena[trie.Leaf]
 	root     nodeID
+	// shortcuts holds the branch at shortcutDepth for each key prefix, or emptyID. A branch never moves, so each stays valid.
+	shortcuts     []nodeID
+	shortcutDepth int
+}
+
+// setShortcuts lets a lookup skip all but the last few levels, with one entry for each 8 to 16 accounts (journal/transfer-cost.md).
+func (t *tree) setShortcuts() {
+	t.shortcutDepth = max(bits.Len(uint(t.leaves.length))-4, 0)
+	t.shortcuts = make([]nodeID, 1<<t.shortcutDepth)
+	t.fillShortcuts(t.root, t.shortcuts)
+}
+
+func (t *tree) fillShortcuts(id nodeID, shortcuts []nodeID) {
+	if half := len(shortcuts) / 2; id.isBranch() && half == 0 {
+		shortcuts[0] = id
+	} else if id.isBranch() {
+		children := t.getBranch(id).children
+		t.fillShortcuts(children[0], shortcuts[:half])
+		t.fillShortcuts(children[1], shortcuts[half:])
+	}
+}
+
+func (t *tree) getShortcut(key *trie.Key) *nodeID {
+	return &t.shortcuts[binary.BigEndian.Uint64(key[:])>>(64-t.shortcutDepth)]
 }
 
 func (t *tree) getBranch(id nodeID) *branch  { return t.branches.get(uint32(id) - 1) }

@@ -113,6 +113,26 @@ func (r *reader) prefetchNode(ref nodeRef) {
 // lookupWidth is the number of keys that findSlots advances together, so that their cache misses overlap.
 const lookupWidth = 128
 
+// findStarts sets refs[i] to a node on the path of keys[i], and depths[i], which must be zero, to its depth.
+func (r *reader) findStarts(keys []trie.Key, refs []nodeRef, depths []int) {
+	for i := range refs {
+		refs[i] = r.root
+	}
+	// A shortcut would bypass the writes of uncommitted blocks.
+	if len(r.layers) > 0 || r.tree.shortcuts == nil {
+		return
+	}
+	for i := range keys {
+		prefetch.Load(r.tree.getShortcut(&keys[i]))
+	}
+	for i := range keys {
+		if id := *r.tree.getShortcut(&keys[i]); id != emptyID {
+			refs[i], depths[i] = nodeRef{id: id}, r.tree.shortcutDepth
+			r.prefetchNode(refs[i])
+		}
+	}
+}
+
 // findSlots sets slots[i], which must be zero, to the state of keys[i].
 func (r *reader) findSlots(keys []trie.Key, slots []trie.Slot) {
 	// A look-up costs a sixteenth of a key's execution.
@@ -120,14 +140,13 @@ func (r *reader) findSlots(keys []trie.Key, slots []trie.Slot) {
 		keys, slots := keys[group*lookupWidth:], slots[group*lookupWidth:]
 		var buffer [lookupWidth]nodeRef
 		refs := buffer[:min(len(keys), lookupWidth)]
-		for i := range refs {
-			refs[i] = r.root
-		}
-		for depth, active := 0, true; active; depth++ {
+		var startDepths [lookupWidth]int
+		r.findStarts(keys[:len(refs)], refs, startDepths[:])
+		for step, active := 0, true; active; step++ {
 			active = false
 			for i, ref := range refs {
 				if ref.id.isBranch() {
-					refs[i], active = r.getChild(ref, keys[i].GetBit(depth)), true
+					refs[i], active = r.getChild(ref, keys[i].GetBit(startDepths[i]+step)), true
 					r.prefetchNode(refs[i])
 				}
 			}
