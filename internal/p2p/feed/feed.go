@@ -36,8 +36,9 @@ type Hub struct {
 // Publish never blocks, and leaves the encoding to the first subscriber.
 func (h *Hub) Publish(message wire.Message) {
 	encodeFrame := sync.OnceValue(func() []byte {
-		data := wire.Encode(message)
-		return append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(data)), uint32(len(data))), data...)
+		frame := wire.AppendEncoded(make([]byte, 4), message)
+		binary.BigEndian.PutUint32(frame, uint32(len(frame)-4))
+		return frame
 	})
 	h.removeSubscribers(func(frames chan func() []byte) bool {
 		select {

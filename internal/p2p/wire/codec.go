@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // Message is a pointer to a registered struct. Its encoding is a type byte, then its fields in CBOR.
@@ -32,6 +35,9 @@ var ErrMalformed = errors.New("malformed peer message")
 var ErrUnknownType = fmt.Errorf("%w: unknown type", ErrMalformed)
 
 const maxListLength = 1 << 18
+
+// minLongListLength is the count of transfers from which the size of their byte string always takes 4 bytes.
+const minLongListLength = 1<<16/protocol.MinTransferSize + 1
 
 type messageType struct {
 	code       byte
@@ -82,9 +88,35 @@ func GetTypeName(code byte) string { return typesByCode[code].structType.Name() 
 func GetPriority(message Message) Priority { return typesByStruct[reflect.TypeOf(message)].priority }
 
 // Encode returns the bytes of message. It panics if the type is not registered.
-func Encode(message Message) []byte {
+func Encode(message Message) []byte { return AppendEncoded(nil, message) }
+
+// AppendEncoded is Encode after a copy of prefix.
+func AppendEncoded(prefix []byte, message Message) []byte {
+	value := reflect.ValueOf(message).Elem()
+	if value.NumField() == 0 {
+		return appendFields(prefix, message)
+	}
+	lastIndex := value.NumField() - 1
+	if last := value.Field(lastIndex); last.Type() != reflect.TypeFor[protocol.TransferList]() || last.Len() < minLongListLength {
+		return appendFields(prefix, message)
+	}
+	// The library would copy a block's transfers three times. They are a byte string at the end, so they can replace an empty list.
+	const emptyListSize, byteStringHead = 5, 0x5a
+	outline, transfers := reflect.New(value.Type()), value.Field(lastIndex).Interface().(protocol.TransferList)
+	outline.Elem().Set(value)
+	outline.Elem().Field(lastIndex).SetZero()
+	data := appendFields(prefix, outline.Interface())
+	start := len(data)
+	data[start-emptyListSize] = byteStringHead
+	data, _ = transfers.AppendBinary(data) // Encoding cannot fail.
+	binary.BigEndian.PutUint32(data[start-4:], uint32(len(data)-start))
+	return data
+}
+
+func appendFields(prefix []byte, message Message) []byte {
 	buffer := encodeBuffers.Get().(*bytes.Buffer)
 	buffer.Reset()
+	buffer.Write(prefix)
 	buffer.WriteByte(typesByStruct[reflect.TypeOf(message)].code)
 	if err := cbor.MarshalToBuffer(message, buffer); err != nil {
 		panic(fmt.Sprintf("encoding %T: %v", message, err))

@@ -57,6 +57,29 @@ func TestEveryMessageTypeRoundTripsAndNoPrefixDecodes(t *testing.T) {
 	}
 }
 
+func TestLongTransferListHasTheLibrarysEncoding(t *testing.T) {
+	checkedCount := 0
+	for _, messageType := range wire.ListMessageTypes() {
+		for _, count := range []int{399, 400, 1000} {
+			message, transfers := reflect.New(messageType), make(protocol.TransferList, count)
+			transfers[1].Memo = "memo"
+			for field, value := range message.Elem().Fields() {
+				if field.Type == reflect.TypeOf(transfers) {
+					value.Set(reflect.ValueOf(transfers))
+					checkedCount++
+				}
+			}
+			expected, _ := cbor.Marshal(message.Interface())
+			if actual := wire.AppendEncoded([]byte{7}, message.Interface()); actual[0] != 7 || !bytes.Equal(actual[2:], expected) {
+				t.Errorf("%s with %d transfers differs from the library's encoding", messageType.Name(), count)
+			}
+		}
+	}
+	if checkedCount == 0 {
+		t.Error("no message has a list of transfers")
+	}
+}
+
 func TestProtocolValueDecodesOnlyFromItsCanonicalBytes(t *testing.T) {
 	bodyType := reflect.TypeFor[wire.MissingTransfers]()
 	if _, err := wire.Decode(encodeWithField(t, bodyType, 1, &protocol.TransferList{{Memo: "m"}})); err != nil {

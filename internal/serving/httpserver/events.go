@@ -146,10 +146,14 @@ func (s *Server) writeEvent(writer http.ResponseWriter, request *http.Request, e
 		return err
 	}
 	defer release()
+	return writeAndFlush(writer, event)
+}
+
+func writeAndFlush(writer http.ResponseWriter, data []byte) error {
 	controller := http.NewResponseController(writer)
 	if err := controller.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
-	_, err = writer.Write(event)
+	_, err := writer.Write(data)
 	return errors.Join(err, controller.Flush())
 }

@@ -61,7 +61,8 @@ func (s *Server) streamFeed(writer http.ResponseWriter, request *http.Request) (
 	frames, unsubscribe := s.options.Feed.Subscribe()
 	defer unsubscribe()
 	setStreamHeaders(writer, contentTypeBinary)
-	for frame := []byte(nil); s.writeEvent(writer, request, frame) == nil && request.Method != http.MethodHead; {
+	// Frames are no response memory: all feeds share them, the hub bounds their count, and three large blocks would fill it.
+	for frame := []byte(nil); writeAndFlush(writer, frame) == nil && request.Method != http.MethodHead; {
 		select {
 		case encodeFrame, isOpen := <-frames:
 			if isOpen {

@@ -51,3 +51,17 @@ func TestGatewaysGetBoundedFeedsAndOneWorker(t *testing.T) {
 	})
 	f.requireFailure(f.send("POST "+feed.RequestPath, "junk"), api.CodeBadRequest)
 }
+
+func TestFeedNeedsNoResponseMemory(t *testing.T) {
+	var hub feed.Hub
+	f := newFixture(t, api.RoleProducer, func(options *Options) { options.Feed = &hub })
+	stream := requireValue(f.OpenRoute(t.Context(), http.MethodGet, feed.StreamPath, nil))
+	defer stream.Close()
+	if !f.server.responseMemory.tryAcquire(identifyClient("127.0.0.2:1"), responseMemorySize) {
+		t.Fatal("response memory is in use, expected none")
+	}
+	hub.Publish(&wire.SealedBody{EndIndexes: make([]byte, 2*smallBodySize)})
+	if _, err := feed.ReadMessage(stream); err != nil {
+		t.Errorf("reading the frame failed: %v", err)
+	}
+}
