@@ -44,6 +44,7 @@ type Controller struct {
 	lookups lookupBudget
 	// retryDelay is the time.Duration that refusals name.
 	retryDelay atomic.Int64
+	heldFee    heldFee
 
 	intake intake
 	// incomingCount is the last result of countIncomingTransfers.
@@ -102,11 +103,6 @@ func New(options Options) *Controller {
 // HandleConnect notes that producer may have missed forwarded transfers.
 func (c *Controller) HandleConnect(producer wire.Peer) { c.peers.At(producer).mayLackTransfers = true }
 
-// GetGoingFee returns the lowest fee that is ahead of the congestion. It is safe for concurrent use.
-func (c *Controller) GetGoingFee() uint64 {
-	return max(c.GetCurrentEpoch().MinFee, c.Pool.GetSuggestedFee())
-}
-
 // HandleOrdered runs before the child of a block in flight starts. times is as for HandleCommit.
 func (c *Controller) HandleOrdered(transferCount int, times BlockTimes) {
 	if !times.Start.IsZero() {
@@ -125,9 +121,10 @@ func (c *Controller) HandleCommit(transferCount int, times BlockTimes) {
 	c.Tick()
 }
 
-// Tick updates the limit and the retry delay that other goroutines read.
+// Tick updates the limit, the retry delay and the going fee that other goroutines read.
 func (c *Controller) Tick() {
 	c.retryDelay.Store(int64(c.estimator.getRetryDelay(c.Loop.Now())))
+	c.heldFee.observeFee(c.Pool.GetSuggestedFee(), c.Loop.Elapsed())
 	c.updateBacklog()
 }
 
