@@ -65,7 +65,7 @@ func newNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if role == api.RoleGateway {
+		if role == api.RoleGateway || len(configuration.Leaf.Seeds) > 0 { // Neither has a genesis to check its faults against.
 			return node.Run(command.Context(), role, configuration, node.Hooks{})
 		}
 		return selected.runNode(command.Context(), role, configuration)

@@ -10,7 +10,6 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/bls"
 )
@@ -27,9 +26,8 @@ func init() {
 	registerEpisodeScenario(&Scenario{
 		Name: "epochs", Summary: "short epochs pay rewards and refund a deposit, while nodes are wiped and all are killed before a boundary",
 		EditDefaults: func(settings *Settings) {
-			settings.Size.ProducerCount, settings.Size.CheckerCount, settings.Size.BucketCount, settings.GatewayCount = 4, 400, 4, 1
-			settings.Size.BlockIntervalMS, settings.Size.MinFee = 125, 100
-			settings.Size.Epochs = genesis.EpochOptions{Duration: 4 * time.Second, UnbondingEpochs: 2, BondAmount: 100}
+			useShortEpochs(settings)
+			settings.Size.CheckerCount, settings.Size.BucketCount, settings.GatewayCount = 400, 4, 1
 		},
 		EditConfig: func(_ wire.Peer, configuration *config.Config) {
 			configuration.Producer.SnapshotSyncDistance = shortSyncDistance
@@ -123,11 +121,7 @@ func (r *Run) expectShortBoundaries(firstNumber uint64) {
 func expectEarnings(ctx context.Context, r *Run, reader *client.Client) error {
 	var bonds *client.Bonds
 	readEarnings := func(owner protocol.Address) (earnings *client.Earnings, err error) {
-		latest, err := reader.RefreshLatestCertificate(ctx)
-		if err == nil {
-			bonds, err = reader.GetBonds(ctx, latest)
-		}
-		if err != nil {
+		if bonds, err = readBonds(ctx, reader); err != nil {
 			return nil, err
 		}
 		return reader.GetEarnings(ctx, bonds, owner)

@@ -15,6 +15,7 @@ import (
 type signedBucket struct {
 	headerHash      protocol.Hash
 	bucket, checker uint32
+	key             protocol.BLSKey
 	isHonest        bool
 }
 
@@ -34,10 +35,11 @@ func (r *Run) fetchSignedBuckets(ctx context.Context, height uint64) (signed []s
 			if err := protocol.Decode(block.SealedHeader, &sealed); err != nil {
 				return err
 			}
-			committees := r.Chain.GetGenesisEpoch().NewCommittees(sealed.Seed())
+			epoch := r.Chain.GetEpoch(sealed.Header.Number)
+			committees := epoch.NewCommittees(sealed.Seed())
 			for _, encoded := range block.Votes {
 				var vote protocol.Vote
-				if isKnown[string(encoded.Vote)] || protocol.Decode(encoded.Vote, &vote) != nil || r.Chain.GetGenesisEpoch().VerifyVote(&sealed, &vote) != nil {
+				if isKnown[string(encoded.Vote)] || protocol.Decode(encoded.Vote, &vote) != nil || epoch.VerifyVote(&sealed, &vote) != nil {
 					continue
 				}
 				isKnown[string(encoded.Vote)] = true
@@ -45,7 +47,7 @@ func (r *Run) fetchSignedBuckets(ctx context.Context, height uint64) (signed []s
 					if key := fmt.Sprint(vote.HeaderHash, vote.Draw, checker); !isKnown[key] {
 						isKnown[key] = true
 						bucket, _ := committees.Draw(vote.Draw).Locate(checker)
-						signed = append(signed, signedBucket{vote.HeaderHash, bucket, checker, !r.isDishonestChecker(checker)})
+						signed = append(signed, signedBucket{vote.HeaderHash, bucket, checker, epoch.GetCheckerKey(checker), !r.isDishonestKey(epoch.GetCheckerKey(checker))})
 					}
 				}
 			}
@@ -57,6 +59,17 @@ func (r *Run) fetchSignedBuckets(ctx context.Context, height uint64) (signed []s
 
 func (r *Run) isDishonestChecker(checker uint32) bool {
 	return !r.IsHonest(byzantine.GetCheckerPeer(r.Chain, checker))
+}
+
+// isDishonestKey is isDishonestChecker for a checker of any epoch. Only founders have behaviors.
+func (r *Run) isDishonestKey(key protocol.BLSKey) bool {
+	genesis := r.Chain.GetGenesisEpoch()
+	for checker := range genesis.CheckerCount {
+		if genesis.GetCheckerKey(checker) == key {
+			return r.isDishonestChecker(checker)
+		}
+	}
+	return false
 }
 
 func countMatches[T any](items []T, isMatch func(T) bool) int {

@@ -95,7 +95,7 @@ func (s *findingSet) addEvidence(evidence *protocol.Evidence) {
 		epoch = s.chain.GetListEpoch(evidence.Lists[0].Slot)
 	}
 	for _, checker := range s.chain.ListGuiltyCheckers(evidence) {
-		culprits = append(culprits, epoch.Hosts[epoch.FindHost(checker)].Name)
+		culprits = append(culprits, nameCulprit(s.chain, epoch.GetCheckerKey(checker)))
 	}
 	for _, culprit := range slices.Compact(culprits) {
 		s.addFinding(evidence.Kind.String(), culprit, height, fmt.Sprintf("/v1/evidence has two signatures at height %d", height))

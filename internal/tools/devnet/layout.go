@@ -75,8 +75,8 @@ func saveAddressBook(directory string, names, addresses []string) error {
 func writeNode(directory string, network *genesis.TestNetwork, index int, layout Layout) error {
 	private := network.Keys[index]
 	configuration := newNodeConfig(private, layout.WriteAccounts)
-	configuration.HTTP.ServePeers = !genesis.IsLeafName(private.Name) &&
-		slices.ContainsFunc(network.Genesis.Hosts, func(host protocol.Host) bool { return genesis.IsLeafName(host.Name) })
+	configuration.HTTP.ServePeers = !genesis.IsLeafName(private.Name) && (network.Genesis.Spec.Epochs != nil || // A newcomer is a leaf.
+		slices.ContainsFunc(network.Genesis.Hosts, func(host protocol.Host) bool { return genesis.IsLeafName(host.Name) }))
 	if layout.EditConfig != nil {
 		if err := layout.EditConfig(index, configuration); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/api"
 )
@@ -42,8 +43,9 @@ type Node struct {
 
 // ListPublicURLs returns the API URLs for wallets: those of the mesh hosts, and of the gateways or else the producers.
 func (m *Manifest) ListPublicURLs() (urls []string) {
+	hasGateway := slices.ContainsFunc(m.Nodes, func(node Node) bool { return node.Role == api.RoleGateway })
 	for _, node := range m.Nodes {
-		if !node.IsLeaf && (node.Role != api.RoleProducer || m.Nodes[len(m.Nodes)-1].Role != api.RoleGateway) {
+		if !node.IsLeaf && (node.Role != api.RoleProducer || !hasGateway) {
 			urls = append(urls, node.APIURL)
 		}
 	}

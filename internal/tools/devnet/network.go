@@ -65,6 +65,14 @@ func (n *Network) StartNode(index int) error {
 	return n.writeManifest()
 }
 
+// AddNode starts a host that the genesis lacks, and returns its index, which follows the gateways'.
+func (n *Network) AddNode(node Node) (index int, _ error) {
+	n.mutex.Lock()
+	index, n.manifest.Nodes, n.children = len(n.children), append(n.manifest.Nodes, node), append(n.children, nil)
+	n.mutex.Unlock()
+	return index, n.StartNode(index)
+}
+
 func (n *Network) reportExit(node Node, started *child) {
 	<-started.exited
 	n.mutex.Lock()
