@@ -30,13 +30,17 @@ func (a *adversary) proposeUpdate() {
 		FirstNumber: o.getFinalNumber() + 2*epoch.Configuration.GetLead() - a.random.Uint64N(4), TimestampMS: uint64(timestamp.UnixMilli()), Snapshot: *head.certificates[0],
 		Deposits: o.listDeposits()[table.DepositCount:],
 	}
-	a.applyNotices(update, table)
+	if a.applyNotices(update, table); a.stakeAttacks.isRunning() {
+		a.stakeAttacks.corruptUpdate(update, table)
+	}
 	update.Multiproof = trie.BuildMultiproof(head.accounts.ListLeaves(), protocol.ListUpdateKeys(a.chain.ID, update.Deposits))
 	receivers := a.listHosts()
 	if a.isAttacking() {
 		receivers = filterPeers(receivers, a.drawPeerSet(choose(a.random, 0.3, 0.6, 1)))
 	}
-	a.records = append(a.records, &o.observeUpdate(update).Record)
+	if state := o.observeUpdate(update); state != nil {
+		a.records = append(a.records, &state.Record)
+	}
 	a.choosePort().Send(&wire.UpdateProposal{Update: *update}, receivers...)
 }
 

@@ -126,6 +126,9 @@ func (s *simulation) staysInPool(host wire.Peer) bool {
 // startChurn has each owner repeat its exit or deposit until the bond table shows it. A second deposit is refunded.
 func (w *workload) startChurn() {
 	for leaver := range leaverCount {
+		if leaver == lateLeaver && w.stakeAttacks != nil {
+			continue
+		}
 		host := positions.GetHostPeer(w.chain, leaver)
 		w.repeat(churnRetryGap, func() {
 			if bond, target := w.findBond(host), w.chooseNode(!w.hasAdversary() && w.drawChance(0.5)); bond != nil && bond.CanExit() && target != nil {

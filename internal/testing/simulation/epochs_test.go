@@ -27,6 +27,15 @@ func TestSeedsChangeThePool(t *testing.T) {
 	}
 }
 
+func TestSeedsKeepStakeUnderAttack(t *testing.T) {
+	total := runSeeds(t, 0, 12, func(seed uint64) Result {
+		return Run(seed, Options{PipelineDepth: 1 + uint32(seed%2), EpochDuration: shortEpochDuration, BlockInterval: 250 * time.Millisecond, HasChurn: true, attacksStake: true})
+	})
+	if t.Log(total); !t.Failed() {
+		total.requireCoverage(t, []Counter{counterLateExit, counterHeartbeat, counterLostKeyRefund})
+	}
+}
+
 // No update reaches a host until the chain has halted just below the closing limit for a while.
 func TestChainHaltsAtTheClosingLimitUntilAnUpdateIsApproved(t *testing.T) {
 	t.Parallel()

@@ -38,6 +38,8 @@ type observer struct {
 	// epochState is that of the latest announced epoch, and nil before version 3. nextStates holds the results of its valid updates, by epoch hash.
 	epochState *protocol.EpochState
 	nextStates map[protocol.Hash]*protocol.EpochState
+	// updates has the keys of nextStates.
+	updates map[protocol.Hash]*protocol.Update
 
 	// notices holds every notice that an owner or a node has sent.
 	notices       []*protocol.Notice
@@ -103,7 +105,7 @@ func newObserver(s *simulation) *observer {
 		simulation: s, dishonestCheckers: protocol.NewBitmap(len(s.scheme.checkerKeys)), signers: map[string]protocol.Bitmap{},
 		blocks: map[protocol.Hash]*block{}, bodies: map[protocol.Hash]*body{}, certificates: map[protocol.Hash]*protocol.Certificate{},
 		listSets: map[protocol.Hash]protocol.ListSet{}, lists: map[protocol.Hash]*list{}, voids: map[uint64]*protocol.VoidCertificate{},
-		epochState: s.chain.GetFirstEpochState(), nextStates: map[protocol.Hash]*protocol.EpochState{},
+		epochState: s.chain.GetFirstEpochState(), nextStates: map[protocol.Hash]*protocol.EpochState{}, updates: map[protocol.Hash]*protocol.Update{},
 		checkedCertificates: map[protocol.Hash]bool{}, signedHeaders: map[signerHeight]*block{}, orderingRecords: map[orderingPosition]protocol.Hash{},
 		isNoticeKnown: map[string]bool{}, participations: map[signerInstance]*participation{}, allowedReceivers: map[sentMessage]uint64{},
 	}

@@ -2,7 +2,11 @@ package simulation
 
 import "testing"
 
-const announcementPath = "internal/consensus/epochs/announcement.go"
+const (
+	announcementPath = "internal/consensus/epochs/announcement.go"
+	exchangePath     = "internal/consensus/notices/exchange.go"
+	nextEpochPath    = "protocol/next_epoch.go"
+)
 
 // epochBugs break the rules of a boundary. They need short epochs.
 var epochBugs = []plantedBug{
@@ -49,6 +53,27 @@ var scriptedEpochBugs = []scriptedBug{
 	}}},
 	{"earlier_pool_ends_a_recovery", "checker/recovery", "TestAnswersOfAnEarlierPoolEndNoRecovery", []patch{{
 		"internal/checker/recovery/guard.go", "if g.followPool(); ", "if ",
+	}}},
+	{"admission_without_a_heartbeat", "testing/simulation", "TestSeedsKeepStakeUnderAttack", []patch{{
+		nextEpochPath, "bond.Status == BondWaiting && !bond.IsSuspected()", "bond.Status == BondWaiting",
+	}}},
+	{"certificates_prove_silence", "testing/simulation", "TestSeedsKeepStakeUnderAttack", []patch{{
+		nextEpochPath, "suspicionEpochCount = 3", "suspicionEpochCount = 0",
+	}}},
+	{"host_sends_no_heartbeat", "testing/simulation", "TestSeedsKeepStakeUnderAttack", []patch{{
+		"internal/checker/approval/heartbeats.go", "bond.IsSuspected() &&", "bond.IsSuspected() && bond.Status == protocol.BondWaiting &&",
+	}}},
+	{"producers_choose_notices", "testing/simulation", "TestSeedsKeepStakeUnderAttack", []patch{{
+		exchangePath, "unbackedCount+omittedCount == 0", "unbackedCount == 0",
+	}}},
+	{"producers_forge_notices", "testing/simulation", "TestSeedsKeepStakeUnderAttack", []patch{{
+		exchangePath, "unbackedCount+omittedCount == 0", "omittedCount == 0",
+	}}},
+	{"producers_choose_deposits", "testing/simulation", "TestSeedsKeepStakeUnderAttack", []patch{{
+		"protocol/update.go", "len(update.Deposits) != expected", "len(update.Deposits) > expected",
+	}}},
+	{"every_voter_is_guilty", "consensus/notices", "TestStoredVotesForAnInvalidBucketConvictOnlyItsCommitteeWithOneNoticeForEachDraw", []patch{{
+		"protocol/notice.go", "range epoch.NewCommittees(sealed.Seed()).Draw(vote.Draw).Committee(proof.Data.Bucket)", "range vote.Checkers",
 	}}},
 	{"no_closing_limit", "testing/simulation", "TestChainHaltsAtTheClosingLimitUntilAnUpdateIsApproved", []patch{
 		{announcementPath, "if number >= epoch.GetClosingLimit() {", "if false {"}, {announcementPath, "return hash, !isClosing", "return hash, true"},

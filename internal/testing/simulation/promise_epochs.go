@@ -58,7 +58,7 @@ func (o *observer) observeUpdate(update *protocol.Update) *protocol.EpochState {
 	if err != nil {
 		return nil
 	}
-	o.nextStates[state.Record.Hash()] = state
+	o.nextStates[state.Record.Hash()], o.updates[state.Record.Hash()] = state, update
 	return state
 }
 
@@ -171,7 +171,10 @@ func (o *observer) followEpochs(b *block) {
 	o.writeTrace("announced: epoch %d from number %d", state.Record.Index, state.Record.FirstNumber)
 	extended, err := protocol.ApplyEpochState(o.chain, state)
 	assertSuccess(err)
-	o.checkBonds(o.epochState, state)
+	if o.checkBonds(o.epochState, state); o.stakeAttacks.isRunning() {
+		o.stakeAttacks.checkEpoch(o.epochState, state, o.updates[header.NextEpochHash])
+	}
+	clear(o.updates)
 	o.advanceChain(extended)
 	o.epochState, o.nextStates = state, map[protocol.Hash]*protocol.EpochState{}
 }

@@ -106,8 +106,10 @@ type simulation struct {
 	// crashTrigger, if not nil, sees each message that one of nodes sends.
 	crashTrigger func(sender *node, message any)
 
-	observer       *observer
-	workload       *workload
+	observer *observer
+	workload *workload
+	// stakeAttacks is nil without Options.attacksStake.
+	stakeAttacks   *stakeAttacks
 	dishonestHosts *dishonestHosts
 	adversary      *adversary
 	moneyMutation  moneyMutation
@@ -127,6 +129,8 @@ type Options struct {
 	HasLeaves bool
 	// HasChurn makes hosts join and leave. It needs an EpochDuration of at most 10 s.
 	HasChurn bool
+	// attacksStake adds the phase of stakeAttacks. It needs HasChurn.
+	attacksStake bool
 	// hasGenesisHandles gives every process the genesis positions as handles.
 	hasGenesisHandles bool
 	// moneyMutation, if not empty, breaks one rule of the observer's execution.
@@ -160,6 +164,9 @@ func Run(seed uint64, options Options) (result Result) {
 	}
 	if !s.hasEnded() {
 		s.checkFraudProofsPublished()
+	}
+	if s.stakeAttacks != nil && !s.hasEnded() && s.isProgressRequired() {
+		s.stakeAttacks.run()
 	}
 	return result
 }
@@ -208,6 +215,9 @@ func (s *simulation) start(seed uint64, options Options) {
 	s.dishonestHosts = startDishonestHosts(s)
 	if s.hasAdversary() {
 		s.adversary = startAdversary(s)
+	}
+	if options.attacksStake {
+		s.stakeAttacks = &stakeAttacks{simulation: s}
 	}
 	s.workload = startWorkload(s)
 	s.scheduleFault()
