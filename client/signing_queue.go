@@ -107,6 +107,13 @@ func (q *signingQueue) run() {
 		}
 		s.mutex.Lock()
 		if err != nil && failed.scope.Err() == nil {
+			// The other calls would request the same internal transfer again, or wait for the nonces below their bound ones.
+			needsAbort := slices.ContainsFunc(q.trackers, (*tracker).isInternal)
+			for call := range s.calls {
+				if own, _ := s.findFirstBinding(call); needsAbort || own != nil {
+					call.abort(err)
+				}
+			}
 			q.withdrawPayments(err, func(*tracker) bool { return true })
 		}
 		s.mutex.Unlock()
@@ -162,24 +169,18 @@ func (q *signingQueue) addSenderSignature(next *unsignedTransfer) (err error) {
 }
 
 // withdrawPayments frees the nonces of the selected unsigned payments, and ends their calls with cause.
-// An internal transfer ends all calls, which would otherwise request it again at once.
 func (q *signingQueue) withdrawPayments(cause error, isSelected func(*tracker) bool) {
-	s, hasInternal := q.sender, false
+	s := q.sender
 	for _, t := range slices.Clone(q.trackers) {
 		if !isSelected(t) {
 			continue
 		}
-		if hasInternal = hasInternal || t.isInternal(); t.call != nil {
+		if t.call != nil {
 			t.call.abort(cause)
 		}
 		next := t.payment
 		next.State, next.LastError = stateWithdrawn, cause
 		t.setPayment(next)
-	}
-	if hasInternal {
-		for call := range s.calls {
-			call.abort(cause)
-		}
 	}
 	if s.account != nil {
 		s.resetUnspentBalance()

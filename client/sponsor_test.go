@@ -324,3 +324,29 @@ func TestExternalSignerThatDeclinesOrErrsLeavesTheNonceFree(t *testing.T) {
 	}
 	f.requireReceived(3)
 }
+
+// The last row is too far behind the refused nonces to fill them.
+func TestRefusalEndsTheCallsThatAreBoundToLaterNonces(t *testing.T) {
+	f := newSponsorFixture(t)
+	sender := f.openSender(client.SenderOptions{Sponsor: f.newGatedSponsor(func(_ context.Context, requests []client.SponsorshipRequest) error {
+		if requests[0].Transfer.Nonce > 0 {
+			return client.ErrSponsorRefused
+		}
+		return nil
+	})})
+	requests := newRequests(20, 5)
+	if _, err := sender.SendBatch(f.ctx, requests, nil); !errors.Is(err, client.ErrSponsorRefused) {
+		t.Fatalf("error is %v, expected ErrSponsorRefused", err)
+	}
+	result := make(chan error, 1)
+	go func() {
+		_, err := sender.Send(f.ctx, requests[19])
+		result <- err
+	}()
+	for len(result) == 0 {
+		_, _ = sender.Send(f.ctx, requests[0])
+	}
+	if err := <-result; !errors.Is(err, client.ErrSponsorRefused) {
+		t.Fatalf("error is %v, expected ErrSponsorRefused", err)
+	}
+}
