@@ -104,6 +104,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Reservations: one order, several devices](wallet-reservations.md)
 - [One ID paid twice in two forms](idempotency-key-forms.md)
 - [A watch starts from a checkpoint](watch-start.md)
+- [Sponsors, external signers and prepared payments](sponsored-fees.md)
 - [Payment requests](payment-requests.md)
 - [Notifications for a backend](notifications.md)
 - [Nodes prove an account at the genesis](genesis-account-proofs.md)

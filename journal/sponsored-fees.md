@@ -31,7 +31,7 @@ TypeScript stored transfers from the history without their kind, so a sponsored 
 ## Prepared payments keep no state
 
 `build` runs the sender with a signer that records the transfer and declines. `submit` runs it with one that returns the file's signature. So both apply the rule of every payment:
-a transfer leaves only when all lower nonces are final and have not paid its order. Two builds of one order have one nonce, unless the first is final and so found.
+a transfer leaves only when all lower nonces are final and have not paid its order. Two builds of one order have one nonce, unless the first is final and so found, or has lost its nonce.
 
 Stored drafts would give several payments consecutive nonces by default. They were rejected: two machines could then give one order two nonces, and both files would execute if posted directly.
 `--after` makes that choice explicit, and `submit` still refuses the second.
