@@ -1,6 +1,12 @@
 package client
 
-import "context"
+import (
+	"context"
+
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
+)
+
+func init() { defaultHTTPClient.Transport = virtualnet.Transport{Sockets: defaultHTTPClient.Transport} }
 
 // SaveCheckpoint stores checkpoint as a statement without bounds does.
 func SaveCheckpoint(ctx context.Context, c *Client, checkpoint Checkpoint) error {

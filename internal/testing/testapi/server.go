@@ -13,6 +13,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/serving/httpserver"
 	"github.com/sitarapay/bucketchain/internal/serving/service"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 )
 
 // Behavior answers a request in place of the honest handler, which it may call.
@@ -30,14 +31,13 @@ func (n *Network) startServer(t testing.TB, node service.Node) *Server {
 		t.Fatal(err)
 	}
 	server := &Server{}
-	server.Server = httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server.Server = virtualnet.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if behavior := server.behavior.Load(); behavior != nil && *behavior != nil {
 			(*behavior)(writer, request, honest)
 		} else {
 			honest.ServeHTTP(writer, request)
 		}
 	}))
-	t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
 	return server
 }
 
