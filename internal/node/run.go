@@ -122,3 +122,6 @@ func newLogger(configuration *config.Config, output io.Writer) *slog.Logger {
 	}
 	return slog.New(slog.NewTextHandler(output, options))
 }
+
+// FlushLog waits up to a second for the queued log lines of Run. A caller that ends the process during Run needs it.
+func FlushLog() { standardError.Flush() }

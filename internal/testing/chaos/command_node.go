@@ -106,7 +106,12 @@ func (f *nodeFlags) runNode(ctx context.Context, role api.Role, configuration *c
 		return err
 	}
 	injector := byzantine.NewInjector(byzantine.Options{
-		Faults: faults, Exit: func() { _ = syscall.Kill(os.Getpid(), syscall.SIGKILL) }, // a process may always signal itself
+		Faults: faults,
+		Exit: func() {
+			// The scenario reads the cause of the exit from the log.
+			node.FlushLog()
+			_ = syscall.Kill(os.Getpid(), syscall.SIGKILL) // a process may always signal itself
+		},
 		Claim: func(key string) bool { return f.claimKey(key, member.Keys.Name) },
 	})
 	hooks := node.Hooks{
