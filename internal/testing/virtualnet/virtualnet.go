@@ -27,10 +27,9 @@ var (
 	listenerCount           atomic.Uint64
 )
 
-// Run runs test in parallel with others, in a synctest bubble. test must not call t.Run or t.Parallel.
+// Run runs test in a synctest bubble. test must not call t.Run or t.Parallel.
 // Time stands still while a goroutine waits for a mutex, so its holder must not wait for a timer.
 func Run(t *testing.T, test func(*testing.T)) {
-	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(startTime))
 		virtualTests.Store(t, nil)
@@ -39,9 +38,15 @@ func Run(t *testing.T, test func(*testing.T)) {
 	})
 }
 
-// RunSubtest is Run in a subtest of t.
+// RunParallel is Run in parallel with other tests.
+func RunParallel(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	Run(t, test)
+}
+
+// RunSubtest is RunParallel in a subtest of t.
 func RunSubtest(t *testing.T, name string, test func(*testing.T)) {
-	t.Run(name, func(t *testing.T) { Run(t, test) })
+	t.Run(name, func(t *testing.T) { RunParallel(t, test) })
 }
 
 // Listen returns an in-memory listener in a test of Run, and otherwise one on loopback.
