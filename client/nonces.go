@@ -74,18 +74,26 @@ func (s *Sender) prepareToSign(ctx context.Context, mustRead bool) (prepared pre
 		}
 		readContext, cancel := context.WithDeadline(ctx, startTime.Add(readTimeout))
 		defer cancel()
-		account, readError := c.requestAccount(readContext, s.address)
-		if readError == nil {
+		readNonce := func(ctx context.Context) error {
+			account, err := c.requestAccount(ctx, s.address)
+			if err != nil {
+				return err
+			}
 			prepared.isNonceAssumed = account.isStale
 			s.observeAccount(account)
-			_ = s.scanHistory(readContext, false) // another device may have used the nonce of an open payment
+			_ = s.scanHistory(ctx, false) // another device may have used the nonce of an open payment
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			s.recordProof(account.Certificate)
 			return nil
 		}
+		readError := readNonce(readContext)
+		if readError == nil {
+			return nil
+		}
+		hasTimedOut := readContext.Err() != nil
 		prepared.isNonceAssumed = true
-		if readContext.Err() == nil && !errors.Is(readError, ErrOlderBlock) {
+		if !hasTimedOut && !errors.Is(readError, ErrOlderBlock) {
 			prepared.refusal = readError
 		}
 		if !c.isRecent(c.GetLatestCertificate().Header.TimestampMS) {
@@ -95,6 +103,10 @@ func (s *Sender) prepareToSign(ctx context.Context, mustRead bool) (prepared pre
 		}
 		if !isNonceKnown {
 			if _, err := s.readAccountThroughCheckers(ctx); err != nil {
+				// Without hosts or without the key, a slow producer is the only source.
+				if hasTimedOut && readNonce(ctx) == nil {
+					return nil
+				}
 				return fmt.Errorf("reading the nonce: %w", errors.Join(readError, err))
 			}
 			prepared.isNonceAssumed = false

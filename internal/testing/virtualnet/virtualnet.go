@@ -27,9 +27,10 @@ var (
 	listenerCount           atomic.Uint64
 )
 
-// Run runs test in a synctest bubble. test must not call t.Run or t.Parallel.
+// Run runs test in parallel with others, in a synctest bubble. test must not call t.Run or t.Parallel.
 // Time stands still while a goroutine waits for a mutex, so its holder must not wait for a timer.
 func Run(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(startTime))
 		virtualTests.Store(t, nil)
@@ -38,19 +39,13 @@ func Run(t *testing.T, test func(*testing.T)) {
 	})
 }
 
-// RunParallel is Run in parallel with other tests.
-func RunParallel(t *testing.T, test func(*testing.T)) {
-	t.Parallel()
-	Run(t, test)
-}
-
-// RunSubtest is RunParallel in a subtest of t.
+// RunSubtest is Run in a subtest of t.
 func RunSubtest(t *testing.T, name string, test func(*testing.T)) {
-	t.Run(name, func(t *testing.T) { RunParallel(t, test) })
+	t.Run(name, func(t *testing.T) { Run(t, test) })
 }
 
-// Listen returns an in-memory listener in a test of Run, and otherwise one on loopback.
-func Listen(t testing.TB) net.Listener {
+// listen returns an in-memory listener in a test of Run, and otherwise one on loopback.
+func listen(t testing.TB) net.Listener {
 	if _, isVirtual := virtualTests.Load(t); !isVirtual {
 		socket, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -67,9 +62,9 @@ func Listen(t testing.TB) net.Listener {
 	return l
 }
 
-// StartServer serves handler on a listener of Listen until the test ends.
+// StartServer serves handler on a listener that is in memory in a test of Run, until the test ends.
 func StartServer(t testing.TB, handler http.Handler) *httptest.Server {
-	server := &httptest.Server{Listener: Listen(t), Config: &http.Server{Handler: handler}}
+	server := &httptest.Server{Listener: listen(t), Config: &http.Server{Handler: handler}}
 	server.Start()
 	t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
 	return server
@@ -92,7 +87,7 @@ func Dial(ctx context.Context, _, address string) (net.Conn, error) {
 	}
 }
 
-// Transport reaches the listeners of Listen. Each in-memory one has its own idle connections, because no channel may cross bubbles.
+// Transport reaches the servers of StartServer. Each in-memory one has its own idle connections, because no channel may cross bubbles.
 type Transport struct {
 	// Sockets serves every other address. Default: http.DefaultTransport.
 	Sockets http.RoundTripper
