@@ -12,11 +12,11 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 func newFixtureWithMinFee(t *testing.T) *fixture {
-	t.Parallel()
 	options := testapi.NewOptions()
 	options.MinFee = 1
 	return startFixture(t, testchain.New(options), &client.MemoryStore{})
@@ -43,7 +43,7 @@ func TestBatchIsCheckedAgainstTheBalanceAfterFailedReads(t *testing.T) {
 		failureCount int64
 		hasHosts     bool
 	}{"one failure": {1, false}, "through checkers": {1 << 30, true}, "no read": {1 << 30, false}} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f := newFixtureWithMinFee(t)
 			if !test.hasHosts {
 				f.config.Endpoints = f.ListURLs()[:1]
@@ -66,49 +66,53 @@ func TestBatchIsCheckedAgainstTheBalanceAfterFailedReads(t *testing.T) {
 }
 
 func TestBatchCountsOpenPaymentsAndOtherBatches(t *testing.T) {
-	m := newManualChain(t)
-	sender, orders := m.openDevice(), newBatch(20)
-	_, err := sender.Start(m.ctx, newDrainingRequest(9)) // leaves 10, since this chain has no min_fee
-	m.requireSuccess(err)
-	if err := m.requireBatchRefused(sender, orders[:11]); !errors.Is(err, client.ErrInsufficientFunds) {
-		t.Fatalf("the batch gave %v", err)
-	}
-	errs := make(chan error, 2)
-	var calls sync.WaitGroup
-	for _, requests := range [][]client.PaymentRequest{orders[:10], orders[10:]} {
-		calls.Go(func() {
-			_, err := sender.SendBatch(m.ctx, requests, nil)
-			errs <- err
-		})
-	}
-	if err := <-errs; !errors.Is(err, client.ErrInsufficientFunds) {
-		t.Fatalf("the first batch to return gave %v", err)
-	}
-	m.executeDuring(&calls)
-	m.requireSuccess(<-errs)
-	m.requireReceived(10)
+	virtualnet.Run(t, func(t *testing.T) {
+		m := newManualChain(t)
+		sender, orders := m.openDevice(), newBatch(20)
+		_, err := sender.Start(m.ctx, newDrainingRequest(9)) // leaves 10, since this chain has no min_fee
+		m.requireSuccess(err)
+		if err := m.requireBatchRefused(sender, orders[:11]); !errors.Is(err, client.ErrInsufficientFunds) {
+			t.Fatalf("the batch gave %v", err)
+		}
+		errs := make(chan error, 2)
+		var calls sync.WaitGroup
+		for _, requests := range [][]client.PaymentRequest{orders[:10], orders[10:]} {
+			calls.Go(func() {
+				_, err := sender.SendBatch(m.ctx, requests, nil)
+				errs <- err
+			})
+		}
+		if err := <-errs; !errors.Is(err, client.ErrInsufficientFunds) {
+			t.Fatalf("the first batch to return gave %v", err)
+		}
+		m.executeDuring(&calls)
+		m.requireSuccess(<-errs)
+		m.requireReceived(10)
+	})
 }
 
 func TestBatchStopsOnceAnotherDeviceHasSpentItsFunds(t *testing.T) {
-	m := newManualChain(t)
-	sender := m.openDevice()
-	var calls sync.WaitGroup
-	calls.Go(func() {
-		if _, err := sender.SendBatch(m.ctx, []client.PaymentRequest{newRequest("a", 100), newRequest("b", 100), newRequest("c", 100)}, nil); !errors.Is(err, client.ErrInsufficientFunds) {
-			t.Errorf("the batch gave %v", err)
+	virtualnet.Run(t, func(t *testing.T) {
+		m := newManualChain(t)
+		sender := m.openDevice()
+		var calls sync.WaitGroup
+		calls.Go(func() {
+			if _, err := sender.SendBatch(m.ctx, []client.PaymentRequest{newRequest("a", 100), newRequest("b", 100), newRequest("c", 100)}, nil); !errors.Is(err, client.ErrInsufficientFunds) {
+				t.Errorf("the batch gave %v", err)
+			}
+		})
+		m.waitForTransfers(0, 1)
+		m.AddBlock(m.NewTransfer(0, 2, protocol.TestAccountBalance-50, 0))
+		if m.executeDuring(&calls); m.getNonce() != 1 {
+			t.Fatalf("the account's nonce is %d, expected no failed transfer", m.getNonce())
 		}
 	})
-	m.waitForTransfers(0, 1)
-	m.AddBlock(m.NewTransfer(0, 2, protocol.TestAccountBalance-50, 0))
-	if m.executeDuring(&calls); m.getNonce() != 1 {
-		t.Fatalf("the account's nonce is %d, expected no failed transfer", m.getNonce())
-	}
 }
 
 func TestGoingFeeLeavesTheFundsOfEveryRow(t *testing.T) {
 	for rowCount, cost := range map[int]uint64{3: 6, 6: 13} {
 		for _, spare := range []uint64{0, 9} {
-			t.Run(fmt.Sprint(rowCount, " rows, spare ", spare), func(t *testing.T) {
+			virtualnet.RunSubtest(t, fmt.Sprint(rowCount, " rows, spare ", spare), func(t *testing.T) {
 				f := newFixtureWithMinFee(t)
 				sender := f.openDevice()
 				f.sendConcurrently(sender, []client.PaymentRequest{newDrainingRequest(cost + spare)})
@@ -122,17 +126,19 @@ func TestGoingFeeLeavesTheFundsOfEveryRow(t *testing.T) {
 }
 
 func TestExactBalancePaysNewRowsAboveAPaidOne(t *testing.T) {
-	f, drain := newFixtureWithMinFee(t), newDrainingRequest(13)
-	sender := f.openDevice()
-	f.sendConcurrently(sender, []client.PaymentRequest{drain})
-	_, err := sender.SendBatch(f.ctx, append(newBatch(6), drain), nil)
-	f.requireSuccess(err)
-	f.requireReceived(6)
+	virtualnet.Run(t, func(t *testing.T) {
+		f, drain := newFixtureWithMinFee(t), newDrainingRequest(13)
+		sender := f.openDevice()
+		f.sendConcurrently(sender, []client.PaymentRequest{drain})
+		_, err := sender.SendBatch(f.ctx, append(newBatch(6), drain), nil)
+		f.requireSuccess(err)
+		f.requireReceived(6)
+	})
 }
 
 func TestHighFeeIsCheckedAgainstTheCurrentBalance(t *testing.T) {
 	for _, hasRestart := range []bool{false, true} {
-		t.Run(fmt.Sprint("restart ", hasRestart), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint("restart ", hasRestart), func(t *testing.T) {
 			f, request := newFixtureWithMinFee(t), newRequest("order", 900)
 			sender := f.openDevice()
 			if f.sendConcurrently(sender, []client.PaymentRequest{newDrainingRequest(1000)}); hasRestart {
@@ -154,19 +160,21 @@ func TestHighFeeIsCheckedAgainstTheCurrentBalance(t *testing.T) {
 }
 
 func TestGapFillerExpiresWithThePaymentsBehindIt(t *testing.T) {
-	m, orders := newManualChain(t), newBatch(4)
-	orders[0].ExpiryBlocks = 2
-	for index := range orders[1:] {
-		orders[1+index].ExpiryBlocks = 10
-	}
-	sender := m.openDevice()
-	go func() { _, _ = sender.SendBatch(m.ctx, orders, nil) }()
-	m.AddBlock(m.waitForTransfers(0, 1)[0])
-	last := m.waitForTransfers(4, 1)[0]
-	for expiring := m.waitForTransfers(1, 1)[0]; m.canExecute(expiring); {
-		m.AddBlock()
-	}
-	if filler := m.waitForTransfers(1, 1)[0]; filler.Expiry != last.Expiry {
-		t.Fatalf("the filler expires at block %d, expected %d", filler.Expiry, last.Expiry)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		m, orders := newManualChain(t), newBatch(4)
+		orders[0].ExpiryBlocks = 2
+		for index := range orders[1:] {
+			orders[1+index].ExpiryBlocks = 10
+		}
+		sender := m.openDevice()
+		go func() { _, _ = sender.SendBatch(m.ctx, orders, nil) }()
+		m.AddBlock(m.waitForTransfers(0, 1)[0])
+		last := m.waitForTransfers(4, 1)[0]
+		for expiring := m.waitForTransfers(1, 1)[0]; m.canExecute(expiring); {
+			m.AddBlock()
+		}
+		if filler := m.waitForTransfers(1, 1)[0]; filler.Expiry != last.Expiry {
+			t.Fatalf("the filler expires at block %d, expected %d", filler.Expiry, last.Expiry)
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 )
 
 // copyDuringReservation returns a copy of a store from the submission of its reservation for orders. The original has
@@ -35,7 +36,7 @@ func TestCopyOfAStoreSignsAReservedKeyOnlyAtItsNonce(t *testing.T) {
 	slices.Reverse(reversed)
 	for name, requests := range map[string][]client.PaymentRequest{"last": orders[5:], "reversed": reversed} {
 		for _, scenario := range []string{"default", "only device", "version 2"} {
-			t.Run(name+", "+scenario, func(t *testing.T) {
+			virtualnet.RunSubtest(t, name+", "+scenario, func(t *testing.T) {
 				m := newManualChain(t)
 				copied := m.copyDuringReservation(orders)
 				if m.config.Store = copied; scenario == "version 2" {
@@ -60,23 +61,25 @@ func TestCopyOfAStoreSignsAReservedKeyOnlyAtItsNonce(t *testing.T) {
 }
 
 func TestRestartContinuesUnderItsReservation(t *testing.T) {
-	m, orders := newManualChain(t), newBatch(20)
-	m.config.Store = m.copyDuringReservation(orders)
-	sender := m.openSender(client.SenderOptions{})
-	if err := m.requireNotSigned(sender, orders[19]); !errors.Is(err, client.ErrNoncesReserved) {
-		t.Fatalf("the last order alone gave %v, expected ErrNoncesReserved", err)
-	}
-	sender.Close()
-	m.mutex.Lock()
-	m.transfers = nil
-	m.mutex.Unlock()
-	var calls sync.WaitGroup
-	m.startBatch(&calls, m.openSender(client.SenderOptions{}), orders...)
-	m.waitForTransfers(20, 1)
-	m.executeDuring(&calls)
-	if m.requireReceived(20); m.getNonce() != 21 {
-		t.Fatalf("the account's nonce is %d, expected 1 reservation and 20 payments", m.getNonce())
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		m, orders := newManualChain(t), newBatch(20)
+		m.config.Store = m.copyDuringReservation(orders)
+		sender := m.openSender(client.SenderOptions{})
+		if err := m.requireNotSigned(sender, orders[19]); !errors.Is(err, client.ErrNoncesReserved) {
+			t.Fatalf("the last order alone gave %v, expected ErrNoncesReserved", err)
+		}
+		sender.Close()
+		m.mutex.Lock()
+		m.transfers = nil
+		m.mutex.Unlock()
+		var calls sync.WaitGroup
+		m.startBatch(&calls, m.openSender(client.SenderOptions{}), orders...)
+		m.waitForTransfers(20, 1)
+		m.executeDuring(&calls)
+		if m.requireReceived(20); m.getNonce() != 21 {
+			t.Fatalf("the account's nonce is %d, expected 1 reservation and 20 payments", m.getNonce())
+		}
+	})
 }
 
 func TestRepeatedBatchMayHaveOtherRowsAndAnotherOrder(t *testing.T) {
@@ -84,7 +87,7 @@ func TestRepeatedBatchMayHaveOtherRowsAndAnotherOrder(t *testing.T) {
 	reversed := slices.Clone(orders[1:])
 	slices.Reverse(reversed)
 	for name, requests := range map[string][]client.PaymentRequest{"reversed": reversed, "inserted": orders} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			m := newManualChain(t)
 			m.config.Store = m.copyDuringReservation(orders[1:])
 			m.mutex.Lock()
@@ -109,7 +112,7 @@ func TestRepeatedBatchMayHaveOtherRowsAndAnotherOrder(t *testing.T) {
 
 func TestCallThatIsCancelledDuringItsReservationDelaysNoOther(t *testing.T) {
 	for _, cancelledCount := range []int{1, 4} {
-		t.Run(fmt.Sprint(cancelledCount, " cancelled"), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint(cancelledCount, " cancelled"), func(t *testing.T) {
 			m := newManualChain(t)
 			sender := m.openDevice()
 			first, err := sender.Start(m.ctx, newRequest("first", 100))
@@ -134,10 +137,12 @@ func TestCallThatIsCancelledDuringItsReservationDelaysNoOther(t *testing.T) {
 }
 
 func TestNewKeyWaitsForAnotherDevicesReservation(t *testing.T) {
-	m, request := newManualChain(t), newRequest("new", 100)
-	m.copyDuringReservation(newBatch(4))
-	request.IsNewKey = true
-	if err := m.requireNotSigned(m.openDevice(), request); !errors.Is(err, client.ErrNoncesReserved) {
-		t.Fatalf("the new key gave %v, expected ErrNoncesReserved", err)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		m, request := newManualChain(t), newRequest("new", 100)
+		m.copyDuringReservation(newBatch(4))
+		request.IsNewKey = true
+		if err := m.requireNotSigned(m.openDevice(), request); !errors.Is(err, client.ErrNoncesReserved) {
+			t.Fatalf("the new key gave %v, expected ErrNoncesReserved", err)
+		}
+	})
 }

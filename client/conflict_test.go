@@ -8,6 +8,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -31,43 +32,49 @@ func (f *fixture) requireConflict(err error) {
 }
 
 func TestOpenClientAdoptsTheConflictOfAnotherProcess(t *testing.T) {
-	f := newFixture(t)
-	first, second := f.buildFork()
-	merchant, sender, other := f.openClient(), f.openSender(client.SenderOptions{}), f.openClient()
-	f.requireSuccess(errors.Join(verifyBlock(merchant, first), verifyBlock(other, first)))
-	f.requireConflict(verifyBlock(other, second))
-	f.requireConflict(verifyBlock(merchant, first))
-	f.SetHalted(false)
-	_, err := sender.Send(f.ctx, newRequest("order", 5))
-	f.requireConflict(err)
-	if nonce := f.AddBlock().Accounts[testchain.GetAddress(0).TrieKey()].Nonce; nonce != 0 {
-		t.Errorf("the sender's nonce is %d, expected 0", nonce)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		first, second := f.buildFork()
+		merchant, sender, other := f.openClient(), f.openSender(client.SenderOptions{}), f.openClient()
+		f.requireSuccess(errors.Join(verifyBlock(merchant, first), verifyBlock(other, first)))
+		f.requireConflict(verifyBlock(other, second))
+		f.requireConflict(verifyBlock(merchant, first))
+		f.SetHalted(false)
+		_, err := sender.Send(f.ctx, newRequest("order", 5))
+		f.requireConflict(err)
+		if nonce := f.AddBlock().Accounts[testchain.GetAddress(0).TrieKey()].Nonce; nonce != 0 {
+			t.Errorf("the sender's nonce is %d, expected 0", nonce)
+		}
+	})
 }
 
 func TestConflictOfDistantNumbersIsFoundBelowTheLatestBlock(t *testing.T) {
-	f := newFixture(t)
-	lower := f.GetLatestBlock()
-	// The heights of numbers n+1 and n+3 differ by less than 2.
-	late := f.BuildEditedBlock(lower, testchain.Edits{Header: func(header *protocol.Header) { header.Height += 3 }})
-	higher := f.BuildBlock(f.BuildBlock(f.BuildBlock(lower)))
-	latest := f.BuildEditedBlock(f.BuildBlock(higher), testchain.Edits{Header: func(header *protocol.Header) { header.Height += 3 }})
-	verifier := client.NewVerifier(f.Chain, nil)
-	var err error
-	for _, block := range []*testchain.Block{latest, late, higher} {
-		f.requireSuccess(err)
-		_, err = verifier.VerifyCertificate(protocol.Encode(block.Certificate))
-	}
-	f.requireConflict(err)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		lower := f.GetLatestBlock()
+		// The heights of numbers n+1 and n+3 differ by less than 2.
+		late := f.BuildEditedBlock(lower, testchain.Edits{Header: func(header *protocol.Header) { header.Height += 3 }})
+		higher := f.BuildBlock(f.BuildBlock(f.BuildBlock(lower)))
+		latest := f.BuildEditedBlock(f.BuildBlock(higher), testchain.Edits{Header: func(header *protocol.Header) { header.Height += 3 }})
+		verifier := client.NewVerifier(f.Chain, nil)
+		var err error
+		for _, block := range []*testchain.Block{latest, late, higher} {
+			f.requireSuccess(err)
+			_, err = verifier.VerifyCertificate(protocol.Encode(block.Certificate))
+		}
+		f.requireConflict(err)
+	})
 }
 
 func TestReceiptsOfOneNumberAreComparedAcrossRestarts(t *testing.T) {
-	f := newFixture(t)
-	first, second := f.buildFork()
-	f.requireSuccess(verifyBlock(f.openClient(), first))
-	f.AddBlock()
-	f.requireSuccess(verifyBlock(f.openClient(), f.AddBlock(f.NewTransfer(2, 3, 1, 1))))
-	f.requireConflict(verifyBlock(f.openClient(), second))
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		first, second := f.buildFork()
+		f.requireSuccess(verifyBlock(f.openClient(), first))
+		f.AddBlock()
+		f.requireSuccess(verifyBlock(f.openClient(), f.AddBlock(f.NewTransfer(2, 3, 1, 1))))
+		f.requireConflict(verifyBlock(f.openClient(), second))
+	})
 }
 
 type unwritableStore struct {
@@ -83,43 +90,49 @@ func (s *unwritableStore) Save(key string, value []byte) error {
 }
 
 func TestFailedWriteOfAConflictIsRepeated(t *testing.T) {
-	f := newFixture(t)
-	store := &unwritableStore{Store: f.config.Store}
-	f.config.Store = store
-	first, second := f.buildFork()
-	lightClient := f.openClient()
-	f.requireSuccess(verifyBlock(lightClient, first))
-	for _, isFull := range []bool{true, false} {
-		store.isFull.Store(isFull)
-		f.requireConflict(verifyBlock(lightClient, second))
-	}
-	_, err := client.Open(f.ctx, f.config)
-	f.requireConflict(err)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		store := &unwritableStore{Store: f.config.Store}
+		f.config.Store = store
+		first, second := f.buildFork()
+		lightClient := f.openClient()
+		f.requireSuccess(verifyBlock(lightClient, first))
+		for _, isFull := range []bool{true, false} {
+			store.isFull.Store(isFull)
+			f.requireConflict(verifyBlock(lightClient, second))
+		}
+		_, err := client.Open(f.ctx, f.config)
+		f.requireConflict(err)
+	})
 }
 
 func TestBalanceIsNeverOlderThanAnotherProcessHasSeen(t *testing.T) {
-	f := newFixture(t)
-	f.SetHalted(true)
-	lightClient, unserved := f.openClient(), f.BuildBlock(f.AddBlock(), f.NewTransfer(2, 3, 1, 0))
-	f.requireSuccess(verifyBlock(f.openClient(), unserved))
-	if account, err := lightClient.GetAccount(f.ctx, testchain.GetAddress(2)); !errors.Is(err, client.ErrOlderBlock) {
-		t.Fatalf("the read gave %+v, %v, expected ErrOlderBlock", account, err)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.SetHalted(true)
+		lightClient, unserved := f.openClient(), f.BuildBlock(f.AddBlock(), f.NewTransfer(2, 3, 1, 0))
+		f.requireSuccess(verifyBlock(f.openClient(), unserved))
+		if account, err := lightClient.GetAccount(f.ctx, testchain.GetAddress(2)); !errors.Is(err, client.ErrOlderBlock) {
+			t.Fatalf("the read gave %+v, %v, expected ErrOlderBlock", account, err)
+		}
+	})
 }
 
 func TestSuccessorDoesNotClearAConflict(t *testing.T) {
-	f := newFixture(t)
-	accepted, other := f.buildFork()
-	f.requireSuccess(verifyBlock(f.openClient(), accepted))
-	f.requireConflict(verifyBlock(f.openClient(), other))
-	successor := testchain.NewSuccessor(testapi.NewOptions(), f.BuildBlock(f.BuildBlock(other)))
-	config := client.Config{GenesisHash: successor.Chain.ID, Genesis: successor.Genesis.Light(), Store: f.config.Store}
-	_, err := client.Open(f.ctx, config)
-	if _, isRefused := errors.AsType[*client.StoreChainError](err); !isRefused {
-		t.Fatalf("the successor of the other branch gave %v, expected a StoreChainError", err)
-	}
-	_, err = client.Open(f.ctx, f.config)
-	f.requireConflict(err)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		accepted, other := f.buildFork()
+		f.requireSuccess(verifyBlock(f.openClient(), accepted))
+		f.requireConflict(verifyBlock(f.openClient(), other))
+		successor := testchain.NewSuccessor(testapi.NewOptions(), f.BuildBlock(f.BuildBlock(other)))
+		config := client.Config{GenesisHash: successor.Chain.ID, Genesis: successor.Genesis.Light(), Store: f.config.Store}
+		_, err := client.Open(f.ctx, config)
+		if _, isRefused := errors.AsType[*client.StoreChainError](err); !isRefused {
+			t.Fatalf("the successor of the other branch gave %v, expected a StoreChainError", err)
+		}
+		_, err = client.Open(f.ctx, f.config)
+		f.requireConflict(err)
+	})
 }
 
 func TestSenderReportsNoStoredPaymentAfterTheConflictOfAnotherProcess(t *testing.T) {
@@ -132,7 +145,7 @@ func TestSenderReportsNoStoredPaymentAfterTheConflictOfAnotherProcess(t *testing
 			return sender.SendBatch(f.ctx, []client.PaymentRequest{request}, nil)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f := newFixture(t)
 			sender := f.openSender(client.SenderOptions{})
 			f.sendPayment(sender, "order", 5)
@@ -147,24 +160,26 @@ func TestSenderReportsNoStoredPaymentAfterTheConflictOfAnotherProcess(t *testing
 }
 
 func TestOnConflictMayUseTheSender(t *testing.T) {
-	f := newFixture(t)
-	var sender *client.Sender
-	results := make(chan error, 1)
-	f.config.OnConflict = func(*client.ConflictError) {
-		_, err := sender.GetPayment("order")
-		results <- err
-	}
-	lightClient := f.openClient()
-	sender, err := lightClient.OpenSender(f.ctx, protocol.DeriveTestAccountKey(0), client.SenderOptions{})
-	f.requireSuccess(err)
-	defer sender.Close()
-	first, second := f.buildFork()
-	f.requireSuccess(verifyBlock(lightClient, first))
-	go func() { _ = verifyBlock(lightClient, second) }()
-	select {
-	case err := <-results:
-		f.requireConflict(err)
-	case <-f.ctx.Done():
-		t.Fatal("the call in OnConflict has not returned")
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		var sender *client.Sender
+		results := make(chan error, 1)
+		f.config.OnConflict = func(*client.ConflictError) {
+			_, err := sender.GetPayment("order")
+			results <- err
+		}
+		lightClient := f.openClient()
+		sender, err := lightClient.OpenSender(f.ctx, protocol.DeriveTestAccountKey(0), client.SenderOptions{})
+		f.requireSuccess(err)
+		defer sender.Close()
+		first, second := f.buildFork()
+		f.requireSuccess(verifyBlock(lightClient, first))
+		go func() { _ = verifyBlock(lightClient, second) }()
+		select {
+		case err := <-results:
+			f.requireConflict(err)
+		case <-f.ctx.Done():
+			t.Fatal("the call in OnConflict has not returned")
+		}
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -47,32 +48,34 @@ func (l *requestLog) listRequests(prefix string) []string {
 }
 
 func TestPhonesSpreadOverProducersWithOneRequestEach(t *testing.T) {
-	const phoneCount = 60
-	f := newFixture(t)
-	f.config.HedgeDelay = time.Minute // no request is overdue on a slow machine
-	base, log := f.openClient(), &requestLog{}
-	testapi.SetBehavior(log.wrapBehavior(nil), slices.Concat(f.Producers, f.Hosts)...)
-	var phones sync.WaitGroup
-	for nonce := range uint64(phoneCount) {
-		phones.Go(func() {
-			if _, err := base.Fork(client.NewHTTPClient()).Deliver(f.ctx, new(f.NewTransfer(0, 1, 1, nonce)), client.DeliveryOptions{}); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	phones.Wait()
-	f.requireReceived(phoneCount)
-	requests := slices.Sorted(slices.Values(log.listRequests("POST")))
-	if len(requests) != phoneCount || len(slices.Compact(slices.Clone(requests))) != len(f.Producers) {
-		t.Fatalf("requests are %q, expected %d over all producers", requests, phoneCount)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		const phoneCount = 60
+		f := newFixture(t)
+		f.config.HedgeDelay = time.Minute // no request is overdue on a slow machine
+		base, log := f.openClient(), &requestLog{}
+		testapi.SetBehavior(log.wrapBehavior(nil), slices.Concat(f.Producers, f.Hosts)...)
+		var phones sync.WaitGroup
+		for nonce := range uint64(phoneCount) {
+			phones.Go(func() {
+				if _, err := base.Fork(&http.Client{Transport: &http.Transport{DialContext: virtualnet.Dial}}).Deliver(f.ctx, new(f.NewTransfer(0, 1, 1, nonce)), client.DeliveryOptions{}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		phones.Wait()
+		f.requireReceived(phoneCount)
+		requests := slices.Sorted(slices.Values(log.listRequests("POST")))
+		if len(requests) != phoneCount || len(slices.Compact(slices.Clone(requests))) != len(f.Producers) {
+			t.Fatalf("requests are %q, expected %d over all producers", requests, phoneCount)
+		}
+	})
 }
 
 func TestStalledChainGetsFewRetriesAndNoListRequest(t *testing.T) {
 	for name, behavior := range map[string]testapi.Behavior{
 		"pending": nil, "not ready": testapi.RestrictToPaths(testapi.Refuse(api.CodeNotReady), "/v1/transactions", "/v1/accounts"),
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f := newFixture(t)
 			f.SetHalted(true)
 			f.config.HedgeDelay = 500 * time.Millisecond
@@ -98,49 +101,55 @@ func TestStalledChainGetsFewRetriesAndNoListRequest(t *testing.T) {
 
 // The receipt is due only after 90 s, so the missing acknowledgement alone can cause the failover.
 func TestPausedProducerIsReplacedBeforeTheReceiptIsDue(t *testing.T) {
-	f := newFixtureWithInterval(t, time.Minute)
-	lightClient, hostsByArrival := f.openClient(), make(chan string, 16)
-	testapi.SetBehavior(testapi.RestrictToPaths(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
-		hostsByArrival <- request.Host
-		<-t.Context().Done()
-		_, _ = io.Copy(io.Discard, request.Body)
-	}, "/v1/transactions"), f.Producers...)
-	go func() { _, _ = lightClient.Deliver(f.ctx, new(f.NewTransfer(0, 1, 1, 0)), client.DeliveryOptions{}) }()
-	for asked := map[string]bool{}; len(asked) < len(f.Producers); {
-		select {
-		case host := <-hostsByArrival:
-			asked[host] = true
-		case <-f.ctx.Done():
-			t.Fatalf("only %v were asked", asked)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixtureWithInterval(t, time.Minute)
+		lightClient, hostsByArrival := f.openClient(), make(chan string, 16)
+		testapi.SetBehavior(testapi.RestrictToPaths(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
+			hostsByArrival <- request.Host
+			<-t.Context().Done()
+			_, _ = io.Copy(io.Discard, request.Body)
+		}, "/v1/transactions"), f.Producers...)
+		go func() { _, _ = lightClient.Deliver(f.ctx, new(f.NewTransfer(0, 1, 1, 0)), client.DeliveryOptions{}) }()
+		for asked := map[string]bool{}; len(asked) < len(f.Producers); {
+			select {
+			case host := <-hostsByArrival:
+				asked[host] = true
+			case <-f.ctx.Done():
+				t.Fatalf("only %v were asked", asked)
+			}
 		}
-	}
+	})
 }
 
 func TestDeliverListsATransferThatBlocksPassBy(t *testing.T) {
-	f := newFixture(t)
-	testapi.SetBehavior(refuseSubmissions, f.Producers...)
-	var list *protocol.InclusionList
-	var codes []api.ErrorCode
-	receipt, err := f.openClient().Deliver(f.ctx, new(f.NewTransfer(0, 1, 5, 0)), client.DeliveryOptions{
-		OnList:  func(verified *protocol.InclusionList) { list = verified },
-		OnError: func(err error) { codes = append(codes, client.GetErrorCode(err)) },
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		testapi.SetBehavior(refuseSubmissions, f.Producers...)
+		var list *protocol.InclusionList
+		var codes []api.ErrorCode
+		receipt, err := f.openClient().Deliver(f.ctx, new(f.NewTransfer(0, 1, 5, 0)), client.DeliveryOptions{
+			OnList:  func(verified *protocol.InclusionList) { list = verified },
+			OnError: func(err error) { codes = append(codes, client.GetErrorCode(err)) },
+		})
+		if err != nil || list == nil || receipt.Certificate.Header.Number > list.Deadline() || !slices.Contains(codes, api.CodeOverloaded) {
+			t.Fatalf("list is %v, codes are %q: %v", list, codes, err)
+		}
 	})
-	if err != nil || list == nil || receipt.Certificate.Header.Number > list.Deadline() || !slices.Contains(codes, api.CodeOverloaded) {
-		t.Fatalf("list is %v, codes are %q: %v", list, codes, err)
-	}
 }
 
 func TestOneBlockThatIsBuiltAfterTheSubmissionCausesAList(t *testing.T) {
-	f := newFixture(t)
-	f.SetHalted(true)
-	addBlock := sync.OnceFunc(func() { time.AfterFunc(200*time.Millisecond, func() { f.AddBlock() }) })
-	testapi.SetBehavior(refuseSubmissions, f.Producers...)
-	ctx, cancel := context.WithCancel(f.ctx)
-	defer cancel()
-	_, _ = f.openClient().Deliver(ctx, new(f.NewTransfer(0, 1, 5, 0)), client.DeliveryOptions{
-		OnList: func(*protocol.InclusionList) { cancel() }, OnError: func(error) { addBlock() },
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.SetHalted(true)
+		addBlock := sync.OnceFunc(func() { time.AfterFunc(200*time.Millisecond, func() { f.AddBlock() }) })
+		testapi.SetBehavior(refuseSubmissions, f.Producers...)
+		ctx, cancel := context.WithCancel(f.ctx)
+		defer cancel()
+		_, _ = f.openClient().Deliver(ctx, new(f.NewTransfer(0, 1, 5, 0)), client.DeliveryOptions{
+			OnList: func(*protocol.InclusionList) { cancel() }, OnError: func(error) { addBlock() },
+		})
+		f.requireSuccess(f.ctx.Err())
 	})
-	f.requireSuccess(f.ctx.Err())
 }
 
 func TestHedgeDelayFollowsTheAnswerTimes(t *testing.T) {

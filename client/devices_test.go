@@ -13,6 +13,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -42,7 +43,7 @@ func pruneHistory(firstNumber uint64) testapi.Behavior {
 
 func TestEqualPaymentsOfTwoDevicesAreOnePaymentOnlyUnderOneKey(t *testing.T) {
 	for secondKey, expectedFinalCount := range map[string]int{"order": 2, "other order": 1} {
-		t.Run(secondKey, func(t *testing.T) {
+		virtualnet.RunSubtest(t, secondKey, func(t *testing.T) {
 			f := newFixture(t)
 			f.SetHalted(true)
 			senders, keys, finalCount := []*client.Sender{f.openDevice(), f.openDevice()}, []string{"order", secondKey}, 0
@@ -68,23 +69,25 @@ func TestEqualPaymentsOfTwoDevicesAreOnePaymentOnlyUnderOneKey(t *testing.T) {
 }
 
 func TestDevicesThatTakeTurnsPayEachOrderOnce(t *testing.T) {
-	f := newFixture(t)
-	first, restored := f.openDevice(), f.openDevice()
-	paid := f.sendPayment(first, "order-1", 1)
-	if found := f.sendPayment(restored, "order-1", 1); found.ID != paid.ID || found.IdempotencyKey != "order-1" {
-		t.Fatalf("the restored device has %+v, expected transfer %s", found, paid.ID)
-	}
-	if _, err := restored.Send(f.ctx, newRequest("order-1", 2)); !errors.Is(err, client.ErrKeyReused) {
-		t.Fatalf("another amount gave %v", err)
-	}
-	// From here on, each device signs with the outdated nonce that it remembers.
-	f.sendPayment(restored, "order-2", 10)
-	f.sendPayment(restored, "order-3", 100)
-	f.sendPayment(first, "order-3", 100)
-	f.sendPayment(first, "order-4", 1000)
-	f.sendPayment(restored, "order-5", 10000)
-	f.sendPayment(restored, "order-4", 1000)
-	f.requireReceived(11111)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		first, restored := f.openDevice(), f.openDevice()
+		paid := f.sendPayment(first, "order-1", 1)
+		if found := f.sendPayment(restored, "order-1", 1); found.ID != paid.ID || found.IdempotencyKey != "order-1" {
+			t.Fatalf("the restored device has %+v, expected transfer %s", found, paid.ID)
+		}
+		if _, err := restored.Send(f.ctx, newRequest("order-1", 2)); !errors.Is(err, client.ErrKeyReused) {
+			t.Fatalf("another amount gave %v", err)
+		}
+		// From here on, each device signs with the outdated nonce that it remembers.
+		f.sendPayment(restored, "order-2", 10)
+		f.sendPayment(restored, "order-3", 100)
+		f.sendPayment(first, "order-3", 100)
+		f.sendPayment(first, "order-4", 1000)
+		f.sendPayment(restored, "order-5", 10000)
+		f.sendPayment(restored, "order-4", 1000)
+		f.requireReceived(11111)
+	})
 }
 
 func TestRestoredDeviceSignsNothingWithoutItsWholeHistory(t *testing.T) {
@@ -94,7 +97,7 @@ func TestRestoredDeviceSignsNothingWithoutItsWholeHistory(t *testing.T) {
 			list.Results, list.Certificates = slices.Delete(list.Results, 1, 2), slices.Delete(list.Certificates, 1, 2)
 		}), historyPath),
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f := newFixture(t)
 			lost := f.openDevice()
 			for _, key := range []string{"order-1", "order-2", "order-3"} {
@@ -117,96 +120,108 @@ func TestRestoredDeviceSignsNothingWithoutItsWholeHistory(t *testing.T) {
 }
 
 func TestHistoryComesFromTheProducerThatCoversMost(t *testing.T) {
-	f := newFixture(t)
-	f.AddBlock(f.NewTransfer(0, 1, 1, 0))
-	number := f.AddBlock(f.NewTransfer(0, 1, 1, 1)).Header.Number
-	testapi.SetBehavior(pruneHistory(number+1), f.Producers...)
-	for expectedCount, firstNumber := range []uint64{number + 1, number, 1} {
-		testapi.SetBehavior(pruneHistory(firstNumber), f.Producers[0])
-		for range 5 {
-			page, err := f.openClient().ListPayments(f.ctx, testchain.GetAddress(0), "", 0)
-			if err != nil || len(page.Receipts) != expectedCount || page.FirstNumber != firstNumber || page.IsTruncated() != (expectedCount < 2) {
-				t.Fatalf("page is %+v, expected %d receipts from number %d: %v", page, expectedCount, firstNumber, err)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.AddBlock(f.NewTransfer(0, 1, 1, 0))
+		number := f.AddBlock(f.NewTransfer(0, 1, 1, 1)).Header.Number
+		testapi.SetBehavior(pruneHistory(number+1), f.Producers...)
+		for expectedCount, firstNumber := range []uint64{number + 1, number, 1} {
+			testapi.SetBehavior(pruneHistory(firstNumber), f.Producers[0])
+			for range 5 {
+				page, err := f.openClient().ListPayments(f.ctx, testchain.GetAddress(0), "", 0)
+				if err != nil || len(page.Receipts) != expectedCount || page.FirstNumber != firstNumber || page.IsTruncated() != (expectedCount < 2) {
+					t.Fatalf("page is %+v, expected %d receipts from number %d: %v", page, expectedCount, firstNumber, err)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestPaymentAfterARecentOneIsOneRequest(t *testing.T) {
-	f := newFixture(t)
-	f.config.HedgeDelay = time.Minute // no request is overdue on a slow machine
-	sender, log := f.openSender(client.SenderOptions{InclusionDelay: time.Hour}), &requestLog{}
-	f.sendPayment(sender, "order-1", 1)
-	testapi.SetBehavior(log.wrapBehavior(nil), slices.Concat(f.Producers, f.Hosts)...)
-	if f.sendPayment(sender, "order-2", 1); len(log.listRequests("")) != 1 {
-		t.Fatalf("requests are %q", log.listRequests(""))
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.config.HedgeDelay = time.Minute // no request is overdue on a slow machine
+		sender, log := f.openSender(client.SenderOptions{InclusionDelay: time.Hour}), &requestLog{}
+		f.sendPayment(sender, "order-1", 1)
+		testapi.SetBehavior(log.wrapBehavior(nil), slices.Concat(f.Producers, f.Hosts)...)
+		if f.sendPayment(sender, "order-2", 1); len(log.listRequests("")) != 1 {
+			t.Fatalf("requests are %q", log.listRequests(""))
+		}
+	})
 }
 
 func TestImplausibleFeeIsPaidOnlyOnRequest(t *testing.T) {
-	f := newFixture(t)
-	sender := f.openDevice()
-	for amount, fee := range map[uint64]uint64{250: 2 * protocol.TestAccountBalance, 1000: 1000, protocol.TestAccountBalance: 1000} {
-		request := newRequest("order", amount)
-		request.Fee = fee
-		if _, err := sender.Send(f.ctx, request); !errors.Is(err, client.ErrHighFee) {
-			t.Fatalf("amount %d with fee %d gave %v", amount, fee, err)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		sender := f.openDevice()
+		for amount, fee := range map[uint64]uint64{250: 2 * protocol.TestAccountBalance, 1000: 1000, protocol.TestAccountBalance: 1000} {
+			request := newRequest("order", amount)
+			request.Fee = fee
+			if _, err := sender.Send(f.ctx, request); !errors.Is(err, client.ErrHighFee) {
+				t.Fatalf("amount %d with fee %d gave %v", amount, fee, err)
+			}
 		}
-	}
-	for _, request := range []client.PaymentRequest{
-		{IdempotencyKey: "small fee", Amount: 1, Fee: 10}, {IdempotencyKey: "large amount", Amount: 5000, Fee: 100}, {IdempotencyKey: "order", Amount: 20, Fee: 1000, AllowHighFee: true},
-	} {
-		request.Recipient = testchain.GetAddress(1)
-		_, err := sender.Send(f.ctx, request)
-		f.requireSuccess(err)
-	}
-	f.requireReceived(5021)
+		for _, request := range []client.PaymentRequest{
+			{IdempotencyKey: "small fee", Amount: 1, Fee: 10}, {IdempotencyKey: "large amount", Amount: 5000, Fee: 100}, {IdempotencyKey: "order", Amount: 20, Fee: 1000, AllowHighFee: true},
+		} {
+			request.Recipient = testchain.GetAddress(1)
+			_, err := sender.Send(f.ctx, request)
+			f.requireSuccess(err)
+		}
+		f.requireReceived(5021)
+	})
 }
 
 func TestEarlierOrdersReceiptNeverPassesForANewOrder(t *testing.T) {
-	f := newFixture(t)
-	encoded, merchant := f.sendPayment(f.openDevice(), "order-1", 5).Receipt.Encode(), f.openClient()
-	for expected, expectedError := range map[client.Expectation]error{
-		{}: client.ErrNoOrder, {Memo: new("")}: client.ErrNoOrder, {IdempotencyKey: "order-2"}: client.ErrUnexpectedPayment, {IdempotencyKey: "order-1"}: nil,
-	} {
-		expected.Recipient, expected.Amount = testchain.GetAddress(1), 5
-		if _, err := merchant.VerifyPayment(encoded, expected); !errors.Is(err, expectedError) {
-			t.Errorf("%+v gave %v, expected %v", expected, err, expectedError)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		encoded, merchant := f.sendPayment(f.openDevice(), "order-1", 5).Receipt.Encode(), f.openClient()
+		for expected, expectedError := range map[client.Expectation]error{
+			{}: client.ErrNoOrder, {Memo: new("")}: client.ErrNoOrder, {IdempotencyKey: "order-2"}: client.ErrUnexpectedPayment, {IdempotencyKey: "order-1"}: nil,
+		} {
+			expected.Recipient, expected.Amount = testchain.GetAddress(1), 5
+			if _, err := merchant.VerifyPayment(encoded, expected); !errors.Is(err, expectedError) {
+				t.Errorf("%+v gave %v, expected %v", expected, err, expectedError)
+			}
 		}
-	}
+	})
 }
 
 func TestSearchedHistoryIsNotNeededAgainAfterARestart(t *testing.T) {
-	f := newFixture(t)
-	f.sendPayment(f.openDevice(), "order-1", 1)
-	restored := f.openDevice()
-	f.sendPayment(restored, "order-1", 1)
-	restored.Close()
-	testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
-	f.sendPayment(f.openSender(client.SenderOptions{}), "order-2", 10)
-	f.requireReceived(11)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.sendPayment(f.openDevice(), "order-1", 1)
+		restored := f.openDevice()
+		f.sendPayment(restored, "order-1", 1)
+		restored.Close()
+		testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
+		f.sendPayment(f.openSender(client.SenderOptions{}), "order-2", 10)
+		f.requireReceived(11)
+	})
 }
 
 func TestSecondPaymentOfAnIdleDeviceDoesNotRepeatAnotherDevicesPayment(t *testing.T) {
-	f := newFixture(t)
-	idle, other := f.openDevice(), f.openDevice()
-	f.sendPayment(idle, "order-1", 1)
-	f.sendPayment(other, "order-2", 10)
-	time.Sleep(4 * time.Second) // the longest time for which a proof of the nonce serves several payments
-	testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		time.Sleep(time.Second)
-		honest.ServeHTTP(writer, request)
-	}, historyPath), f.Producers...)
-	_, err := idle.Start(f.ctx, newRequest("order-3", 100))
-	f.requireSuccess(err)
-	f.sendPayment(idle, "order-2", 10)
-	f.sendPayment(idle, "order-3", 100)
-	f.requireReceived(111)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		idle, other := f.openDevice(), f.openDevice()
+		f.sendPayment(idle, "order-1", 1)
+		f.sendPayment(other, "order-2", 10)
+		time.Sleep(4 * time.Second) // the longest time for which a proof of the nonce serves several payments
+		testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			time.Sleep(time.Second)
+			honest.ServeHTTP(writer, request)
+		}, historyPath), f.Producers...)
+		_, err := idle.Start(f.ctx, newRequest("order-3", 100))
+		f.requireSuccess(err)
+		f.sendPayment(idle, "order-2", 10)
+		f.sendPayment(idle, "order-3", 100)
+		f.requireReceived(111)
+	})
 }
 
 func TestTransferWithoutAReferenceStopsARequestWithItsTerms(t *testing.T) {
 	for _, isNonceCached := range []bool{false, true} {
-		t.Run(fmt.Sprint("cached nonce ", isNonceCached), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint("cached nonce ", isNonceCached), func(t *testing.T) {
 			f, order := newFixture(t), newRequest("order", 5)
 			sender := f.openDevice()
 			if f.sendPayment(sender, "initial", 1000); !isNonceCached {
@@ -259,20 +274,24 @@ func (f *fixture) loseReceipt() *client.Sender {
 }
 
 func TestResolvedPaymentNeedsNoHistory(t *testing.T) {
-	f := newFixture(t)
-	sender := f.loseReceipt()
-	f.sendPayment(sender, "lost", 5)
-	sender.Close()
-	f.sendPayment(f.openSender(client.SenderOptions{}), "next", 10)
-	f.requireReceived(15)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		sender := f.loseReceipt()
+		f.sendPayment(sender, "lost", 5)
+		sender.Close()
+		f.sendPayment(f.openSender(client.SenderOptions{}), "next", 10)
+		f.requireReceived(15)
+	})
 }
 
 func TestRepeatedRequestMayNameAnotherFee(t *testing.T) {
-	f, orders := newFixture(t), newBatch(2)
-	sender := f.openDevice()
-	f.sendConcurrently(sender, orders[:1])
-	orders[0].Fee, orders[1].Fee = 3, 3
-	_, err := sender.SendBatch(f.ctx, orders, nil)
-	f.requireSuccess(err)
-	f.requireReceived(2)
+	virtualnet.Run(t, func(t *testing.T) {
+		f, orders := newFixture(t), newBatch(2)
+		sender := f.openDevice()
+		f.sendConcurrently(sender, orders[:1])
+		orders[0].Fee, orders[1].Fee = 3, 3
+		_, err := sender.SendBatch(f.ctx, orders, nil)
+		f.requireSuccess(err)
+		f.requireReceived(2)
+	})
 }

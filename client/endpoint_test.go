@@ -14,6 +14,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -43,22 +44,24 @@ func TestEndpointSecretsReachTheServerButNoError(t *testing.T) {
 }
 
 func TestStreamThatBreaksBeforeItsFirstEventResumesWithoutAGap(t *testing.T) {
-	f := newFixture(t)
-	f.SetHalted(true)
-	var last client.Event
-	readEvent := func(lastEventID string) error {
-		return client.NewEndpoint(f.Producers[0].URL, nil).StreamEvents(f.ctx, lastEventID, func(event client.Event) error { last = event; return io.EOF })
-	}
-	if err := readEvent(""); !errors.Is(err, io.EOF) || last.ID == "" {
-		t.Fatalf("the position is %q: %v", last.ID, err)
-	}
-	missed := f.AddBlock()
-	if err := readEvent(last.ID); !strings.Contains(string(last.Data), missed.Header.Hash().String()) {
-		t.Fatalf("the resumed stream starts with %s: %v", last.Data, err)
-	}
-	if err := readEvent("999999"); client.GetErrorCode(err) != api.CodePruned {
-		t.Fatalf("another node's ID gave %v", err)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.SetHalted(true)
+		var last client.Event
+		readEvent := func(lastEventID string) error {
+			return client.NewEndpoint(f.Producers[0].URL, nil).StreamEvents(f.ctx, lastEventID, func(event client.Event) error { last = event; return io.EOF })
+		}
+		if err := readEvent(""); !errors.Is(err, io.EOF) || last.ID == "" {
+			t.Fatalf("the position is %q: %v", last.ID, err)
+		}
+		missed := f.AddBlock()
+		if err := readEvent(last.ID); !strings.Contains(string(last.Data), missed.Header.Hash().String()) {
+			t.Fatalf("the resumed stream starts with %s: %v", last.Data, err)
+		}
+		if err := readEvent("999999"); client.GetErrorCode(err) != api.CodePruned {
+			t.Fatalf("another node's ID gave %v", err)
+		}
+	})
 }
 
 // halfOpenConnection discards writes once isBroken is set, like a connection whose NAT entry is gone.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -20,7 +21,7 @@ func TestRequestWithoutAFeePaysTheGoingFeeWithinItsLimits(t *testing.T) {
 		"named fee":     {goingFee: 7, requestFee: 2, amount: 100, expected: 2},
 		"whole balance": {goingFee: 7, amount: protocol.TestAccountBalance - 3, expected: 3},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f, request := newFixture(t), newRequest("order", test.amount)
 			f.GoingFee.Store(test.goingFee)
 			sender := f.openSender(client.SenderOptions{MaxFee: test.maxFee})
@@ -38,47 +39,53 @@ func TestRequestWithoutAFeePaysTheGoingFeeWithinItsLimits(t *testing.T) {
 }
 
 func TestExactFeeIgnoresTheGoingFee(t *testing.T) {
-	f, request := newFixture(t), newRequest("order", 5)
-	f.GoingFee.Store(7)
-	request.IsFeeExact = true
-	payment, err := f.openSender(client.SenderOptions{}).Send(f.ctx, request)
-	if f.requireSuccess(err); payment.Transfer.Fee != 0 {
-		t.Errorf("fee is %d, expected 0", payment.Transfer.Fee)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f, request := newFixture(t), newRequest("order", 5)
+		f.GoingFee.Store(7)
+		request.IsFeeExact = true
+		payment, err := f.openSender(client.SenderOptions{}).Send(f.ctx, request)
+		if f.requireSuccess(err); payment.Transfer.Fee != 0 {
+			t.Errorf("fee is %d, expected 0", payment.Transfer.Fee)
+		}
+	})
 }
 
 func TestEmptyAccountSignsNothingAndStillFindsItsPaidOrder(t *testing.T) {
-	f, paid := newFixture(t), newRequest("whole balance", protocol.TestAccountBalance)
-	_, err := f.openDevice().Send(f.ctx, paid)
-	f.requireSuccess(err)
-	sender := f.openDevice()
-	_, err = sender.Send(f.ctx, paid)
-	f.requireSuccess(err)
-	for _, isNewKey := range []bool{false, true} {
-		request := newRequest("order", 5)
-		request.IsNewKey = isNewKey
-		if _, err := f.openDevice().Send(f.ctx, request); !errors.Is(err, client.ErrInsufficientFunds) {
-			t.Errorf("IsNewKey %t gave %v, expected ErrInsufficientFunds", isNewKey, err)
+	virtualnet.Run(t, func(t *testing.T) {
+		f, paid := newFixture(t), newRequest("whole balance", protocol.TestAccountBalance)
+		_, err := f.openDevice().Send(f.ctx, paid)
+		f.requireSuccess(err)
+		sender := f.openDevice()
+		_, err = sender.Send(f.ctx, paid)
+		f.requireSuccess(err)
+		for _, isNewKey := range []bool{false, true} {
+			request := newRequest("order", 5)
+			request.IsNewKey = isNewKey
+			if _, err := f.openDevice().Send(f.ctx, request); !errors.Is(err, client.ErrInsufficientFunds) {
+				t.Errorf("IsNewKey %t gave %v, expected ErrInsufficientFunds", isNewKey, err)
+			}
 		}
-	}
-	if nonce := f.GetLatestBlock().Accounts[sender.Address().TrieKey()].Nonce; nonce != 1 {
-		t.Errorf("nonce is %d, expected 1", nonce)
-	}
+		if nonce := f.GetLatestBlock().Accounts[sender.Address().TrieKey()].Nonce; nonce != 1 {
+			t.Errorf("nonce is %d, expected 1", nonce)
+		}
+	})
 }
 
 // The read of the nonce allows more time than that of checkFeeIsFunded.
 func TestEmptyAccountSignsNothingOverASlowLink(t *testing.T) {
-	f := newFixture(t)
-	f.sendConcurrently(f.openDevice(), []client.PaymentRequest{newRequest("whole balance", protocol.TestAccountBalance)})
-	f.setAccountBehavior(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		time.Sleep(1100 * time.Millisecond)
-		honest.ServeHTTP(writer, request)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.sendConcurrently(f.openDevice(), []client.PaymentRequest{newRequest("whole balance", protocol.TestAccountBalance)})
+		f.setAccountBehavior(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			time.Sleep(1100 * time.Millisecond)
+			honest.ServeHTTP(writer, request)
+		})
+		request := newRequest("order", 5)
+		request.IsNewKey = true
+		if _, err := f.openDevice().Start(f.ctx, request); !errors.Is(err, client.ErrInsufficientFunds) {
+			t.Errorf("got %v, expected ErrInsufficientFunds", err)
+		}
 	})
-	request := newRequest("order", 5)
-	request.IsNewKey = true
-	if _, err := f.openDevice().Start(f.ctx, request); !errors.Is(err, client.ErrInsufficientFunds) {
-		t.Errorf("got %v, expected ErrInsufficientFunds", err)
-	}
 }
 
 func TestPaymentIsRefusedIfEarlierOnesEmptyTheAccount(t *testing.T) {
@@ -91,7 +98,7 @@ func TestPaymentIsRefusedIfEarlierOnesEmptyTheAccount(t *testing.T) {
 		"first fails":     {protocol.TestAccountBalance + 1, false, nil},
 		"deposit":         {protocol.TestAccountBalance, true, nil},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			m := newManualChain(t)
 			sender := m.openDevice()
 			_, err := sender.Start(m.ctx, newRequest("first", test.firstAmount))
@@ -112,7 +119,7 @@ func TestPaymentIsRefusedIfEarlierOnesEmptyTheAccount(t *testing.T) {
 
 func TestOnlyDeviceSignsNothingBehindOpenPaymentsThatEmptyTheAccount(t *testing.T) {
 	for firstAmount, expected := range map[uint64]error{protocol.TestAccountBalance - 1: client.ErrInsufficientFunds, protocol.TestAccountBalance: nil} {
-		t.Run(fmt.Sprint(firstAmount), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint(firstAmount), func(t *testing.T) {
 			m := newManualChain(t)
 			sender := m.openSender(client.SenderOptions{IsOnlyDevice: true})
 			// The receipt of a new key confirms the nonce, after which payments do not wait for each other.

@@ -32,12 +32,10 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	t.Parallel()
 	return startFixture(t, testchain.New(testapi.NewOptions()), &client.MemoryStore{})
 }
 
 func newFixtureWithInterval(t *testing.T, interval time.Duration) *fixture {
-	t.Parallel()
 	options := testapi.NewOptions()
 	options.BlockIntervalMS = uint32(interval.Milliseconds())
 	return startFixture(t, testchain.New(options), &client.MemoryStore{})

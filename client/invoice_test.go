@@ -11,6 +11,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -74,72 +75,76 @@ func (f *fixture) payFromNewStore(account uint64, request client.PaymentRequest)
 }
 
 func TestInvoiceIsPaidOnceAndNotAfterItsExpiry(t *testing.T) {
-	f := newFixture(t)
-	invoice := f.newInvoice(time.Hour)
-	request, err := f.openClient().BuildInvoiceRequest(invoice)
-	f.requireSuccess(err)
-	if expected := "bucketchain-request/" + invoice.Recipient.String() + "/order-7"; request.IdempotencyKey != expected {
-		t.Errorf("the key is %q, expected %q", request.IdempotencyKey, expected)
-	}
-	first, err := f.payFromNewStore(0, request)
-	f.requireSuccess(err)
-	if limit := f.GetLatestBlock().Header.Number + f.Chain.GetLatestEpoch().CountBlocks(time.Hour); first.Transfer.Expiry > limit {
-		t.Errorf("the transfer expires at number %d, expected at most %d", first.Transfer.Expiry, limit)
-	}
-	// Only the chain's time passes the expiry.
-	f.SetClockOffset(2 * time.Hour)
-	f.AddBlock()
-	if repeated, err := f.payFromNewStore(0, request); err != nil || repeated.ID != first.ID {
-		t.Errorf("another device returned transfer %s and error %v, expected %s", repeated.ID, err, first.ID)
-	}
-	if _, err := f.payFromNewStore(2, request); !errors.Is(err, client.ErrTooLate) {
-		t.Errorf("error of a late payer is %v, expected ErrTooLate", err)
-	}
-	f.requireReceived(250)
-	invoice.ChainID[0]++
-	if _, err := f.openClient().BuildInvoiceRequest(invoice); !errors.Is(err, client.ErrInvalidInvoice) {
-		t.Errorf("error for another chain is %v, expected ErrInvalidInvoice", err)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		invoice := f.newInvoice(time.Hour)
+		request, err := f.openClient().BuildInvoiceRequest(invoice)
+		f.requireSuccess(err)
+		if expected := "bucketchain-request/" + invoice.Recipient.String() + "/order-7"; request.IdempotencyKey != expected {
+			t.Errorf("the key is %q, expected %q", request.IdempotencyKey, expected)
+		}
+		first, err := f.payFromNewStore(0, request)
+		f.requireSuccess(err)
+		if limit := f.GetLatestBlock().Header.Number + f.Chain.GetLatestEpoch().CountBlocks(time.Hour); first.Transfer.Expiry > limit {
+			t.Errorf("the transfer expires at number %d, expected at most %d", first.Transfer.Expiry, limit)
+		}
+		// Only the chain's time passes the expiry.
+		f.SetClockOffset(2 * time.Hour)
+		f.AddBlock()
+		if repeated, err := f.payFromNewStore(0, request); err != nil || repeated.ID != first.ID {
+			t.Errorf("another device returned transfer %s and error %v, expected %s", repeated.ID, err, first.ID)
+		}
+		if _, err := f.payFromNewStore(2, request); !errors.Is(err, client.ErrTooLate) {
+			t.Errorf("error of a late payer is %v, expected ErrTooLate", err)
+		}
+		f.requireReceived(250)
+		invoice.ChainID[0]++
+		if _, err := f.openClient().BuildInvoiceRequest(invoice); !errors.Is(err, client.ErrInvalidInvoice) {
+			t.Errorf("error for another chain is %v, expected ErrInvalidInvoice", err)
+		}
+	})
 }
 
 func TestInvoicePaymentsAreMatchedAndRefundedOnce(t *testing.T) {
-	f := newFixture(t)
-	invoice := f.newInvoice(time.Hour)
-	var receipts []*client.Receipt
-	pay := func(account uint64, request client.PaymentRequest) {
-		payment, err := f.payFromNewStore(account, request)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		invoice := f.newInvoice(time.Hour)
+		var receipts []*client.Receipt
+		pay := func(account uint64, request client.PaymentRequest) {
+			payment, err := f.payFromNewStore(account, request)
+			f.requireSuccess(err)
+			receipts = append(receipts, payment.Receipt)
+		}
+		payInvoice := func(account uint64, key string, amount uint64, memo string) {
+			request := newRequest(key, amount)
+			request.Memo = memo
+			pay(account, request)
+		}
+		payInvoice(0, "short", 249, invoice.Reference)
+		payInvoice(0, "other order", 250, "order-70")
+		payInvoice(1, "to itself", 250, invoice.Reference)
+		payInvoice(0, "first", 250, invoice.Reference)
+		payInvoice(2, "second", 250, invoice.Reference)
+		f.SetClockOffset(2 * time.Hour)
+		payInvoice(3, "late", 250, invoice.Reference)
+		refund, err := client.BuildRefundRequest(receipts[4])
 		f.requireSuccess(err)
-		receipts = append(receipts, payment.Receipt)
-	}
-	payInvoice := func(account uint64, key string, amount uint64, memo string) {
-		request := newRequest(key, amount)
-		request.Memo = memo
-		pay(account, request)
-	}
-	payInvoice(0, "short", 249, invoice.Reference)
-	payInvoice(0, "other order", 250, "order-70")
-	payInvoice(1, "to itself", 250, invoice.Reference)
-	payInvoice(0, "first", 250, invoice.Reference)
-	payInvoice(2, "second", 250, invoice.Reference)
-	f.SetClockOffset(2 * time.Hour)
-	payInvoice(3, "late", 250, invoice.Reference)
-	refund, err := client.BuildRefundRequest(receipts[4])
-	f.requireSuccess(err)
-	pay(1, refund)
-	pay(1, refund)
-	f.requireReceived(249 + 3*250)
+		pay(1, refund)
+		pay(1, refund)
+		f.requireReceived(249 + 3*250)
 
-	shuffled := slices.Concat(receipts, receipts)
-	slices.Reverse(shuffled)
-	expected := []client.InvoicePayment{
-		{Receipt: receipts[0], Outcome: client.OutcomeWrongAmount}, {Receipt: receipts[3], Outcome: client.OutcomePaid},
-		{Receipt: receipts[4], Outcome: client.OutcomeDuplicate, Refund: receipts[7]}, {Receipt: receipts[5], Outcome: client.OutcomeLate},
-	}
-	if payments := client.NewInvoiceLedger(shuffled).MatchPayments(invoice); !slices.Equal(payments, expected) {
-		t.Errorf("the payments are %+v, expected %+v", payments, expected)
-	}
-	receipts[3].Proof.Result = protocol.ResultFailed
-	if _, err := client.BuildRefundRequest(receipts[3]); err == nil || len(client.NewInvoiceLedger(receipts[3:4]).MatchPayments(invoice)) > 0 {
-		t.Error("a failed transfer is a payment, or can be refunded")
-	}
+		shuffled := slices.Concat(receipts, receipts)
+		slices.Reverse(shuffled)
+		expected := []client.InvoicePayment{
+			{Receipt: receipts[0], Outcome: client.OutcomeWrongAmount}, {Receipt: receipts[3], Outcome: client.OutcomePaid},
+			{Receipt: receipts[4], Outcome: client.OutcomeDuplicate, Refund: receipts[7]}, {Receipt: receipts[5], Outcome: client.OutcomeLate},
+		}
+		if payments := client.NewInvoiceLedger(shuffled).MatchPayments(invoice); !slices.Equal(payments, expected) {
+			t.Errorf("the payments are %+v, expected %+v", payments, expected)
+		}
+		receipts[3].Proof.Result = protocol.ResultFailed
+		if _, err := client.BuildRefundRequest(receipts[3]); err == nil || len(client.NewInvoiceLedger(receipts[3:4]).MatchPayments(invoice)) > 0 {
+			t.Error("a failed transfer is a payment, or can be refunded")
+		}
+	})
 }

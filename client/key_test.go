@@ -7,6 +7,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -22,7 +23,7 @@ func (f *fixture) executeTransfer(amount uint64, memo string) protocol.Hash {
 func TestFormsOfOneKeyPayOnceAndVerify(t *testing.T) {
 	for _, forms := range [][]string{{"Jose\u0301", "Jos\u00e9", " Jos\u00e9\t"}, {"\u095b", "\u091c\u093c"}, {"may-1 a", "\ufeffmay\u20111\u00a0a", "ma\u00ady-1 a \u200e\U000e0041"}} {
 		for _, first := range forms {
-			t.Run(fmt.Sprintf("%+q", first), func(t *testing.T) {
+			virtualnet.RunSubtest(t, fmt.Sprintf("%+q", first), func(t *testing.T) {
 				f := newFixture(t)
 				payer := f.openDevice()
 				for _, form := range append([]string{first}, forms...) {
@@ -56,7 +57,7 @@ func TestKeyThatWasPaidWithoutNormalizationIsFound(t *testing.T) {
 		{"\ufeffa", "a", ""}, {"a\u200b", "a", ""}, {"a\u200db", " a\u200db", ""}, {"a\u200db ", "a\u200db", ""}, {mixed, "\u00e9\u00e9", mixed},
 	} {
 		for _, isNonceCached := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%+q cached nonce %t", test, isNonceCached), func(t *testing.T) {
+			virtualnet.RunSubtest(t, fmt.Sprintf("%+q cached nonce %t", test, isNonceCached), func(t *testing.T) {
 				f, request := newFixture(t), newRequest(test.key, 5)
 				sender := f.openSender(client.SenderOptions{})
 				if f.sendPayment(sender, "initial", 100); !isNonceCached {
@@ -83,31 +84,35 @@ func TestKeyThatWasPaidWithoutNormalizationIsFound(t *testing.T) {
 }
 
 func TestBinaryAndBlankKeysStayDistinct(t *testing.T) {
-	f := newFixture(t)
-	sender := f.openDevice()
-	for _, key := range []string{"\x00\x09", "\x00\x0a", "\xff ", "\xff", " ", "\t"} {
-		f.sendPayment(sender, key, 1)
-	}
-	f.requireReceived(6)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		sender := f.openDevice()
+		for _, key := range []string{"\x00\x09", "\x00\x0a", "\xff ", "\xff", " ", "\t"} {
+			f.sendPayment(sender, key, 1)
+		}
+		f.requireReceived(6)
+	})
 }
 
 func TestReservedAndRepeatedKeysAreRefused(t *testing.T) {
-	f := newFixture(t)
-	sender := f.openDevice()
-	for _, keys := range [][]string{{client.GapKeyPrefix + "7"}, {" " + client.GapKeyPrefix}, {"x" + strings.Repeat("\u0301", 31)}, {"Jose\u0301", "Jos\u00e9"}} {
-		var requests []client.PaymentRequest
-		for _, key := range keys {
-			requests = append(requests, newRequest(key, 1))
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		sender := f.openDevice()
+		for _, keys := range [][]string{{client.GapKeyPrefix + "7"}, {" " + client.GapKeyPrefix}, {"x" + strings.Repeat("\u0301", 31)}, {"Jose\u0301", "Jos\u00e9"}} {
+			var requests []client.PaymentRequest
+			for _, key := range keys {
+				requests = append(requests, newRequest(key, 1))
+			}
+			if _, err := sender.SendBatch(f.ctx, requests, nil); err == nil || f.hasUpdate(matchState(client.StatePending)) {
+				t.Fatalf("%+q gave %v, expected a refusal", keys, err)
+			}
 		}
-		if _, err := sender.SendBatch(f.ctx, requests, nil); err == nil || f.hasUpdate(matchState(client.StatePending)) {
-			t.Fatalf("%+q gave %v, expected a refusal", keys, err)
-		}
-	}
+	})
 }
 
 func TestReceiptProvesAtMostOneOrder(t *testing.T) {
 	for _, memo := range []string{"", "order-1", "order-2"} {
-		t.Run("memo "+memo, func(t *testing.T) {
+		virtualnet.RunSubtest(t, "memo "+memo, func(t *testing.T) {
 			f, request := newFixture(t), newRequest("order-1", 5)
 			request.Memo = memo
 			payment, err := f.openDevice().Send(f.ctx, request)

@@ -8,19 +8,22 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // The transfer changes neither the recipient's balance nor its nonce, which are all that a proof has of the account.
 func TestKnownBugCompleteStatementLacksAnOmittedFailedIncomingTransfer(t *testing.T) {
-	f := newFixture(t)
-	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0), f.NewTransfer(0, merchantIndex, 2*protocol.TestAccountBalance, 1))
-	testapi.SetBehavior(editHistory(func(list *api.TransactionList) { omitResult(list, 0) }), f.Producers...)
-	statement, err := f.openClient().GetStatement(f.ctx, merchant, client.StatementOptions{})
-	f.requireSuccess(err)
-	var violation error
-	if statement.IsComplete && len(statement.Entries) != 2 {
-		violation = fmt.Errorf("the complete statement has %d entries, expected 2", len(statement.Entries))
-	}
-	knownbug.ExpectFailure(t, violation)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0), f.NewTransfer(0, merchantIndex, 2*protocol.TestAccountBalance, 1))
+		testapi.SetBehavior(editHistory(func(list *api.TransactionList) { omitResult(list, 0) }), f.Producers...)
+		statement, err := f.openClient().GetStatement(f.ctx, merchant, client.StatementOptions{})
+		f.requireSuccess(err)
+		var violation error
+		if statement.IsComplete && len(statement.Entries) != 2 {
+			violation = fmt.Errorf("the complete statement has %d entries, expected 2", len(statement.Entries))
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
 }

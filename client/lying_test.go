@@ -11,6 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -45,7 +46,7 @@ func TestFalseBalancesAreRejectedAndAnHonestProducerIsFound(t *testing.T) {
 		},
 		"oversized": func(_ *fixture, answer *api.Account) { answer.Proof = bytes.Repeat([]byte{1}, 1<<20) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f := newFixture(t)
 			f.config.Endpoints = f.ListURLs()[:len(f.Producers)]
 			lightClient := f.openClient()
@@ -64,47 +65,53 @@ func TestFalseBalancesAreRejectedAndAnHonestProducerIsFound(t *testing.T) {
 
 // A producer could choose the bucket after which the balance was highest.
 func TestBalanceInTheMiddleOfABlockIsNotTheBalanceOfThatBlock(t *testing.T) {
-	f := newFixture(t)
-	f.SetHalted(true)
-	address, parent, credit := testchain.GetAddress(1), f.GetLatestBlock(), f.NewTransfer(0, 1, 500, 0)
-	block := f.AddBlock(credit, f.NewTransfer(1, 0, 500, 0))
-	creditProof, proof := &block.BuildReceipt(0).Proof, f.BuildBlock(parent, credit).ProveAccount(address)
-	proof.IsAfterBucket, proof.Bucket, proof.Descriptor = true, creditProof.Bucket, creditProof.Descriptor
-	_, err := f.Chain.VerifyAccountProof(&block.Header, proof)
-	f.requireSuccess(err)
-	testapi.SetBehavior(testapi.RestrictToPaths(testapi.EditResponse(func(answer *api.Account) { answer.Proof = protocol.Encode(proof) }), "/v1/accounts"), f.Producers...)
-	if account, _ := f.openClient().GetAccount(f.ctx, address); account != nil {
-		t.Fatalf("the balance at number %d is %d, expected %d", account.Certificate.Header.Number, account.Balance, protocol.TestAccountBalance)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.SetHalted(true)
+		address, parent, credit := testchain.GetAddress(1), f.GetLatestBlock(), f.NewTransfer(0, 1, 500, 0)
+		block := f.AddBlock(credit, f.NewTransfer(1, 0, 500, 0))
+		creditProof, proof := &block.BuildReceipt(0).Proof, f.BuildBlock(parent, credit).ProveAccount(address)
+		proof.IsAfterBucket, proof.Bucket, proof.Descriptor = true, creditProof.Bucket, creditProof.Descriptor
+		_, err := f.Chain.VerifyAccountProof(&block.Header, proof)
+		f.requireSuccess(err)
+		testapi.SetBehavior(testapi.RestrictToPaths(testapi.EditResponse(func(answer *api.Account) { answer.Proof = protocol.Encode(proof) }), "/v1/accounts"), f.Producers...)
+		if account, _ := f.openClient().GetAccount(f.ctx, address); account != nil {
+			t.Fatalf("the balance at number %d is %d, expected %d", account.Certificate.Header.Number, account.Balance, protocol.TestAccountBalance)
+		}
+	})
 }
 
 func TestClientNeverGoesBackToAnOlderBlockAfterARestart(t *testing.T) {
-	f := newFixture(t)
-	address, older := testchain.GetAddress(1), f.GetLatestBlock()
-	f.AddBlock(f.NewTransfer(1, 2, 5, 0))
-	_, err := f.openClient().GetAccount(f.ctx, address)
-	f.requireSuccess(err)
-	testapi.SetBehavior(testapi.RestrictToPaths(testapi.EditResponse(func(answer *api.Account) { setAccountProof(answer, older, address) }), "/v1/accounts"), f.Producers...)
-	if account, err := f.openClient().GetAccount(f.ctx, address); account != nil || !errors.Is(err, client.ErrOlderBlock) {
-		t.Fatalf("the older proof gave %v, %v", account, err)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		address, older := testchain.GetAddress(1), f.GetLatestBlock()
+		f.AddBlock(f.NewTransfer(1, 2, 5, 0))
+		_, err := f.openClient().GetAccount(f.ctx, address)
+		f.requireSuccess(err)
+		testapi.SetBehavior(testapi.RestrictToPaths(testapi.EditResponse(func(answer *api.Account) { setAccountProof(answer, older, address) }), "/v1/accounts"), f.Producers...)
+		if account, err := f.openClient().GetAccount(f.ctx, address); account != nil || !errors.Is(err, client.ErrOlderBlock) {
+			t.Fatalf("the older proof gave %v, %v", account, err)
+		}
+	})
 }
 
 func TestBalanceIsReadAgainWhileEveryEndpointIsNotReady(t *testing.T) {
-	f := newFixture(t)
-	phone := f.openClient()
-	for _, producer := range f.Producers {
-		var requestCount atomic.Int64
-		testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-			if requestCount.Add(1) <= 2 {
-				testapi.Refuse(api.CodeNotReady)(writer, request, next)
-			} else {
-				next.ServeHTTP(writer, request)
-			}
-		}, "/v1/accounts"), producer)
-	}
-	_, err := phone.GetAccount(f.ctx, testchain.GetAddress(1))
-	f.requireSuccess(err)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		phone := f.openClient()
+		for _, producer := range f.Producers {
+			var requestCount atomic.Int64
+			testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+				if requestCount.Add(1) <= 2 {
+					testapi.Refuse(api.CodeNotReady)(writer, request, next)
+				} else {
+					next.ServeHTTP(writer, request)
+				}
+			}, "/v1/accounts"), producer)
+		}
+		_, err := phone.GetAccount(f.ctx, testchain.GetAddress(1))
+		f.requireSuccess(err)
+	})
 }
 
 func TestFalseSubmissionResultsAreRejected(t *testing.T) {
@@ -141,41 +148,45 @@ func TestFalseSubmissionResultsAreRejected(t *testing.T) {
 }
 
 func TestPaymentHistoryIsPagedAndFalsePagesAreRejected(t *testing.T) {
-	f := newFixture(t)
-	block := f.AddBlock(f.NewTransfer(0, 1, 1, 0), f.NewTransfer(1, 2, 2, 0), f.NewTransfer(3, 4, 9, 0), f.NewTransfer(2, 1, 3, 0))
-	lightClient, address := f.openClient(), testchain.GetAddress(1)
-	first, err := lightClient.ListPayments(f.ctx, address, "", 2)
-	f.requireSuccess(err)
-	second, err := lightClient.ListPayments(f.ctx, address, first.NextCursor, 2)
-	f.requireSuccess(err)
-	var amounts []byte
-	for _, receipt := range append(first.Receipts, second.Receipts...) {
-		amounts = append(amounts, byte(receipt.Proof.Transfer.Amount))
-	}
-	if !bytes.Equal(amounts, []byte{3, 2, 1}) || second.NextCursor != "" {
-		t.Fatalf("amounts are %v, last cursor is %q", amounts, second.NextCursor)
-	}
-	for name, forge := range map[string]func(*api.TransactionList){
-		"repeated": func(list *api.TransactionList) { list.Results[1] = list.Results[0] },
-		"unproved": func(list *api.TransactionList) { list.Results[1].Status = api.StatusPending },
-		"another account": func(list *api.TransactionList) {
-			list.Results[1].ID, list.Results[1].Proof = block.Transfers[2].ComputeID(f.Chain.ID), protocol.Encode(&block.BuildReceipt(2).Proof)
-		},
-	} {
-		testapi.SetBehavior(testapi.EditResponse(forge), f.Producers...)
-		if _, err := lightClient.ListPayments(f.ctx, address, "", 2); !client.IsWrongAnswer(err) {
-			t.Errorf("%s: error is %v", name, err)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		block := f.AddBlock(f.NewTransfer(0, 1, 1, 0), f.NewTransfer(1, 2, 2, 0), f.NewTransfer(3, 4, 9, 0), f.NewTransfer(2, 1, 3, 0))
+		lightClient, address := f.openClient(), testchain.GetAddress(1)
+		first, err := lightClient.ListPayments(f.ctx, address, "", 2)
+		f.requireSuccess(err)
+		second, err := lightClient.ListPayments(f.ctx, address, first.NextCursor, 2)
+		f.requireSuccess(err)
+		var amounts []byte
+		for _, receipt := range append(first.Receipts, second.Receipts...) {
+			amounts = append(amounts, byte(receipt.Proof.Transfer.Amount))
 		}
-	}
+		if !bytes.Equal(amounts, []byte{3, 2, 1}) || second.NextCursor != "" {
+			t.Fatalf("amounts are %v, last cursor is %q", amounts, second.NextCursor)
+		}
+		for name, forge := range map[string]func(*api.TransactionList){
+			"repeated": func(list *api.TransactionList) { list.Results[1] = list.Results[0] },
+			"unproved": func(list *api.TransactionList) { list.Results[1].Status = api.StatusPending },
+			"another account": func(list *api.TransactionList) {
+				list.Results[1].ID, list.Results[1].Proof = block.Transfers[2].ComputeID(f.Chain.ID), protocol.Encode(&block.BuildReceipt(2).Proof)
+			},
+		} {
+			testapi.SetBehavior(testapi.EditResponse(forge), f.Producers...)
+			if _, err := lightClient.ListPayments(f.ctx, address, "", 2); !client.IsWrongAnswer(err) {
+				t.Errorf("%s: error is %v", name, err)
+			}
+		}
+	})
 }
 
 func TestRedirectIsNotFollowed(t *testing.T) {
-	f := newFixture(t)
-	testapi.SetBehavior(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-		http.Redirect(writer, request, f.Producers[1].URL+request.URL.Path, http.StatusFound)
-	}, f.Producers[0])
-	_, err := client.NewEndpoint(f.Producers[0].URL, nil).GetStatus(f.ctx)
-	if failure, ok := errors.AsType[*client.ResponseError](err); !ok || failure.StatusCode != http.StatusFound {
-		t.Fatalf("error is %v", err)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		testapi.SetBehavior(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+			http.Redirect(writer, request, f.Producers[1].URL+request.URL.Path, http.StatusFound)
+		}, f.Producers[0])
+		_, err := client.NewEndpoint(f.Producers[0].URL, nil).GetStatus(f.ctx)
+		if failure, ok := errors.AsType[*client.ResponseError](err); !ok || failure.StatusCode != http.StatusFound {
+			t.Fatalf("error is %v", err)
+		}
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -44,7 +45,7 @@ func (f *fixture) executeVersion1Payment(key string, amount uint64, state client
 
 func TestVersion1StoreTellsItsOwnTransfersFromThoseOfOtherStores(t *testing.T) {
 	for _, variant := range []string{"memory", "files", "through version 0.2", "no ListKeys"} {
-		t.Run(variant, func(t *testing.T) {
+		virtualnet.RunSubtest(t, variant, func(t *testing.T) {
 			f, store := newFixture(t), newRecordingStore()
 			switch f.config.Store = store; variant {
 			case "files":
@@ -90,36 +91,40 @@ func TestVersion1StoreTellsItsOwnTransfersFromThoseOfOtherStores(t *testing.T) {
 }
 
 func TestVersion1StoreThatMadeEveryPaymentNeedsNoHistory(t *testing.T) {
-	f := newFixture(t)
-	f.executeVersion1Payment("january", 5, client.StateFinal)
-	f.executeVersion1Payment("february", 5, client.StateFinal)
-	testapi.SetBehavior(testapi.RestrictToPaths(refuseEverything, historyPath), f.Producers...)
-	for _, key := range []string{"march", "february", "april"} {
-		sender := f.openSender(client.SenderOptions{})
-		f.sendPayment(sender, key, 5)
-		sender.Close()
-	}
-	f.requireReceived(20)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.executeVersion1Payment("january", 5, client.StateFinal)
+		f.executeVersion1Payment("february", 5, client.StateFinal)
+		testapi.SetBehavior(testapi.RestrictToPaths(refuseEverything, historyPath), f.Producers...)
+		for _, key := range []string{"march", "february", "april"} {
+			sender := f.openSender(client.SenderOptions{})
+			f.sendPayment(sender, key, 5)
+			sender.Close()
+		}
+		f.requireReceived(20)
+	})
 }
 
 func TestPaddedKeyOfAVersion1StoreIsFoundInAnyForm(t *testing.T) {
-	f := newFixture(t)
-	ids := map[string]protocol.Hash{"closed": f.executeVersion1Payment("  closed  ", 5, client.StateFinal)}
-	ids["open"] = f.executeVersion1Payment("open   ", 5, client.StatePending)
-	for range 2 {
-		sender := f.openSender(client.SenderOptions{})
-		for key, id := range ids {
-			if payment := f.sendPayment(sender, key, 5); payment.ID != id {
-				t.Fatalf("%q is transfer %s, expected %s", key, payment.ID, id)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		ids := map[string]protocol.Hash{"closed": f.executeVersion1Payment("  closed  ", 5, client.StateFinal)}
+		ids["open"] = f.executeVersion1Payment("open   ", 5, client.StatePending)
+		for range 2 {
+			sender := f.openSender(client.SenderOptions{})
+			for key, id := range ids {
+				if payment := f.sendPayment(sender, key, 5); payment.ID != id {
+					t.Fatalf("%q is transfer %s, expected %s", key, payment.ID, id)
+				}
 			}
+			sender.Close()
 		}
-		sender.Close()
-	}
+	})
 }
 
 func TestLaggingHistoryDoesNotCountAsPruned(t *testing.T) {
 	for _, isTruncated := range []bool{false, true} {
-		t.Run(fmt.Sprint("lagging node with a short history ", isTruncated), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint("lagging node with a short history ", isTruncated), func(t *testing.T) {
 			f := newFixture(t)
 			outdatedAnswer := f.recordAccountAnswer()
 			f.executeTransfer(5, "")
@@ -154,24 +159,28 @@ func TestLaggingHistoryDoesNotCountAsPruned(t *testing.T) {
 }
 
 func TestHostOfAnUnknownRoleDoesNotBlockTheSearchOfAPrunedNonce(t *testing.T) {
-	f, transport := newFixture(t), &offlineTransport{}
-	f.executeTransfer(5, "")
-	f.executeVersion1Payment("own", 7, client.StateFinal)
-	testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
-	f.config.HTTPClient = &http.Client{Transport: transport}
-	sender := f.openSender(client.SenderOptions{})
-	transport.isOnline.Store(true)
-	f.sendPayment(sender, "order", 100)
+	virtualnet.Run(t, func(t *testing.T) {
+		f, transport := newFixture(t), &offlineTransport{}
+		f.executeTransfer(5, "")
+		f.executeVersion1Payment("own", 7, client.StateFinal)
+		testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
+		f.config.HTTPClient = &http.Client{Transport: transport}
+		sender := f.openSender(client.SenderOptions{})
+		transport.isOnline.Store(true)
+		f.sendPayment(sender, "order", 100)
+	})
 }
 
 func TestNonceIsNotPrunedWhileTheLastOfManyEndpointsHasIt(t *testing.T) {
-	f := newFixture(t)
-	f.executeTransfer(5, "")
-	f.executeVersion1Payment("own", 7, client.StateFinal)
-	testapi.SetBehavior(pruneHistory(1<<30), f.Producers[0])
-	testapi.SetBehavior(testapi.RestrictToPaths(refuseEverything, "/v1/status"), f.Producers[1]) // without a role it is the last
-	f.config.Endpoints = append(slices.Repeat(f.ListURLs()[:1], 64), f.ListURLs()[1])
-	if _, err := f.openSender(client.SenderOptions{}).Send(f.ctx, newRequest("order", 5)); !errors.Is(err, client.ErrSameTerms) {
-		t.Fatalf("the order gave %v, expected ErrSameTerms", err)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.executeTransfer(5, "")
+		f.executeVersion1Payment("own", 7, client.StateFinal)
+		testapi.SetBehavior(pruneHistory(1<<30), f.Producers[0])
+		testapi.SetBehavior(testapi.RestrictToPaths(refuseEverything, "/v1/status"), f.Producers[1]) // without a role it is the last
+		f.config.Endpoints = append(slices.Repeat(f.ListURLs()[:1], 64), f.ListURLs()[1])
+		if _, err := f.openSender(client.SenderOptions{}).Send(f.ctx, newRequest("order", 5)); !errors.Is(err, client.ErrSameTerms) {
+			t.Fatalf("the order gave %v, expected ErrSameTerms", err)
+		}
+	})
 }

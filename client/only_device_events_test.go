@@ -10,6 +10,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -23,7 +24,7 @@ func (f *fixture) waitUntilIdle(sender *client.Sender) {
 // and repeat unresolved keys while the sender is busy. A refusal is a valid outcome of every request.
 func TestOnlyDevicesNeverPayAPrunedOrderTwice(t *testing.T) {
 	for seed := range uint64(8) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
 			f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
 			f.config.HaltTimeout, f.config.Endpoints = 200*time.Millisecond, f.ListURLs()[:len(f.Producers)]
 			var firstNumber atomic.Uint64

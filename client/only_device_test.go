@@ -16,6 +16,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -57,7 +58,7 @@ func (f *fixture) recordAccountAnswer() testapi.Behavior {
 	f.setAccountBehavior(func(_ http.ResponseWriter, request *http.Request, honest http.Handler) {
 		honest.ServeHTTP(recorder, request)
 	})
-	response, err := http.Get(f.ListURLs()[0] + accountPath)
+	response, err := (&http.Client{Transport: virtualnet.Transport{}}).Get(f.ListURLs()[0] + accountPath)
 	f.requireSuccess(err)
 	f.requireSuccess(response.Body.Close())
 	testapi.SetBehavior(nil, f.Producers...)
@@ -81,7 +82,7 @@ func (f *fixture) countConfirmations() (count uint64) {
 func TestOnlyDevicesThatTakeTurnsPayEachOrderOnce(t *testing.T) {
 	for _, read := range []string{"honest", "refused", "slow", "outdated"} {
 		for _, call := range []string{"Send", "SendBatch"} {
-			t.Run(read+" read, "+call, func(t *testing.T) {
+			virtualnet.RunSubtest(t, read+" read, "+call, func(t *testing.T) {
 				f, orders := newFixture(t), newBatch(10)
 				active := f.openSender(onlyDevice)
 				f.sendConcurrently(active, orders[:2])
@@ -121,28 +122,30 @@ func TestOnlyDevicesThatTakeTurnsPayEachOrderOnce(t *testing.T) {
 }
 
 func TestOnlyDeviceSignsBehindAnOpenPaymentOnlyAfterItsOwnReceipt(t *testing.T) {
-	m := newManualChain(t)
-	sender := m.openSender(onlyDevice)
-	resumed, err := sender.Start(m.ctx, newRequest("resumed", 100))
-	m.requireSuccess(err)
-	sender.Close()
-	sender = m.openSender(onlyDevice)
-	var calls sync.WaitGroup
-	m.startBatch(&calls, sender, newBatch(5)...)
-	m.AddBlock(resumed.Transfer)
-	first := m.waitForTransfers(1, 1)[0]
-	if _ = m.requireNotSigned(sender, newRequest("other", 1000)); len(m.listExecutable(2)) > 0 {
-		t.Fatal("the receipt of a resumed payment let the sender sign behind an open one")
-	}
-	m.AddBlock(first)
-	m.waitForTransfers(6, 1)
-	m.executeDuring(&calls)
-	m.requireReceived(105)
+	virtualnet.Run(t, func(t *testing.T) {
+		m := newManualChain(t)
+		sender := m.openSender(onlyDevice)
+		resumed, err := sender.Start(m.ctx, newRequest("resumed", 100))
+		m.requireSuccess(err)
+		sender.Close()
+		sender = m.openSender(onlyDevice)
+		var calls sync.WaitGroup
+		m.startBatch(&calls, sender, newBatch(5)...)
+		m.AddBlock(resumed.Transfer)
+		first := m.waitForTransfers(1, 1)[0]
+		if _ = m.requireNotSigned(sender, newRequest("other", 1000)); len(m.listExecutable(2)) > 0 {
+			t.Fatal("the receipt of a resumed payment let the sender sign behind an open one")
+		}
+		m.AddBlock(first)
+		m.waitForTransfers(6, 1)
+		m.executeDuring(&calls)
+		m.requireReceived(105)
+	})
 }
 
 func TestUnresolvedPaymentOfAnOnlyDeviceBlocksOthersUnlessThisProcessConfirmedItsNonce(t *testing.T) {
 	for _, variant := range []string{"assumed", "read", "confirmed", "confirmed before a restart"} {
-		t.Run(variant, func(t *testing.T) {
+		virtualnet.RunSubtest(t, variant, func(t *testing.T) {
 			m := newManualChain(t)
 			m.config.HaltTimeout = 200 * time.Millisecond
 			sender, initial, lost := m.openSender(onlyDevice), newRequest("initial", 1), newRequest("lost", 10)
@@ -191,7 +194,7 @@ func TestUnresolvedPaymentOfAnOnlyDeviceBlocksOthersUnlessThisProcessConfirmedIt
 // Signatures are deterministic, so the second device's transfer for the first order is the first device's, and its receipt is old.
 func TestOldReceiptOfAnIdenticalTransferDoesNotConfirmTheNonce(t *testing.T) {
 	for _, indexes := range [][]int{{0, 2, 1}, {0, 2, 1, 3}} {
-		t.Run(fmt.Sprint(indexes), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint(indexes), func(t *testing.T) {
 			f, orders := newFixture(t), newBatch(4)
 			for index := range orders {
 				orders[index].ExpiryBlocks = math.MaxUint64
@@ -221,8 +224,7 @@ func TestOnlyDevicePaysForAConfirmationOnlyIfItNeedsOne(t *testing.T) {
 		count, expectedNonce     int
 		isNewKey, isBalanceExact bool
 	}{"3 payments": {3, 3, false, false}, "10 payments": {10, 11, false, false}, "new keys": {10, 10, true, false}, "exact balance": {5, 5, false, true}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			options := testapi.NewOptions()
 			options.MinFee = 1
 			f, orders := startFixture(t, testchain.New(options), &client.MemoryStore{}), newBatch(test.count)
@@ -241,36 +243,38 @@ func TestOnlyDevicePaysForAConfirmationOnlyIfItNeedsOne(t *testing.T) {
 }
 
 func TestOnlyDeviceConfirmsItsNonceInALoopOfStartButNotOfSend(t *testing.T) {
-	m, orders := newManualChain(t), newBatch(12)
-	sender := m.openSender(onlyDevice)
-	var calls sync.WaitGroup
-	calls.Go(func() {
-		for index := range 5 {
-			m.sendConcurrently(sender, orders[index:index+1])
-		}
-	})
-	if m.executeDuring(&calls); m.getNonce() != 5 {
-		t.Fatalf("5 sequential Send calls used %d nonces", m.getNonce())
-	}
-	calls.Go(func() {
-		for _, order := range orders[5:] {
-			if _, err := sender.Start(m.ctx, order); err != nil {
-				t.Error(err)
+	virtualnet.Run(t, func(t *testing.T) {
+		m, orders := newManualChain(t), newBatch(12)
+		sender := m.openSender(onlyDevice)
+		var calls sync.WaitGroup
+		calls.Go(func() {
+			for index := range 5 {
+				m.sendConcurrently(sender, orders[index:index+1])
 			}
+		})
+		if m.executeDuring(&calls); m.getNonce() != 5 {
+			t.Fatalf("5 sequential Send calls used %d nonces", m.getNonce())
 		}
+		calls.Go(func() {
+			for _, order := range orders[5:] {
+				if _, err := sender.Start(m.ctx, order); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+		for nonce := uint64(5); nonce < 9; nonce++ { // three payments and the confirmation
+			transfer := m.waitForTransfers(nonce, 1)[0]
+			for nonce < 8 && client.CountCalls(sender) == 0 && m.ctx.Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+			m.AddBlock(transfer)
+		}
+		for nonce := uint64(9); nonce <= 12; nonce++ { // submissions may arrive in any order
+			m.waitForTransfers(nonce, 1)
+		}
+		m.executeDuring(&calls)
+		m.requireReceived(12)
 	})
-	for nonce := uint64(5); nonce < 9; nonce++ { // three payments and the confirmation
-		transfer := m.waitForTransfers(nonce, 1)[0]
-		for nonce < 8 && client.CountCalls(sender) == 0 && m.ctx.Err() == nil {
-			time.Sleep(time.Millisecond)
-		}
-		m.AddBlock(transfer)
-	}
-	for nonce := uint64(9); nonce <= 12; nonce++ { // submissions may arrive in any order
-		m.waitForTransfers(nonce, 1)
-	}
-	m.executeDuring(&calls)
-	m.requireReceived(12)
 }
 
 // loseNonceToAnOutdatedRead returns an only device with an unresolved payment at the nonce with which another device paid "order".
@@ -296,18 +300,22 @@ func (f *fixture) loseNonceToAnOutdatedRead() *client.Sender {
 }
 
 func TestOnlyDeviceSearchesTheNonceOfAnUnresolvedPayment(t *testing.T) {
-	f := newFixture(t)
-	sender := f.loseNonceToAnOutdatedRead()
-	testapi.SetBehavior(nil, f.Producers...)
-	f.sendPayment(sender, "order", 5)
-	f.requireReceived(5)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		sender := f.loseNonceToAnOutdatedRead()
+		testapi.SetBehavior(nil, f.Producers...)
+		f.sendPayment(sender, "order", 5)
+		f.requireReceived(5)
+	})
 }
 
 func TestOnlyDeviceDoesNotTakeAPrunedNonceForItsOwnAfterAnOutdatedRead(t *testing.T) {
-	f := newFixture(t)
-	sender := f.loseNonceToAnOutdatedRead()
-	testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
-	if payment, err := sender.Start(f.ctx, newRequest("order", 5)); !errors.Is(err, client.ErrIncompleteHistory) {
-		t.Fatalf("the order that executed at nonce 0 gave nonce %d and %v, expected ErrIncompleteHistory", payment.Transfer.Nonce, err)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		sender := f.loseNonceToAnOutdatedRead()
+		testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
+		if payment, err := sender.Start(f.ctx, newRequest("order", 5)); !errors.Is(err, client.ErrIncompleteHistory) {
+			t.Fatalf("the order that executed at nonce 0 gave nonce %d and %v, expected ErrIncompleteHistory", payment.Transfer.Nonce, err)
+		}
+	})
 }

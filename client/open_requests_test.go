@@ -11,11 +11,12 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 )
 
 func TestStalledChainHoldsTwoRequestsAndGetsNoResubmission(t *testing.T) {
 	for name, expectedCount := range map[string]int{"pending": 2, "refused": 4} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f := newFixture(t)
 			f.SetHalted(true)
 			f.config.HedgeDelay = 500 * time.Millisecond
@@ -58,13 +59,17 @@ func newHungFixture(t *testing.T) *fixture {
 }
 
 func TestHeldRequestsAreReplacedOnceBlocksPassTheTransferBy(t *testing.T) {
-	f := newHungFixture(t)
-	_, err := f.openClient().Deliver(f.ctx, new(f.NewTransfer(0, 1, 5, 0)), client.DeliveryOptions{})
-	f.requireSuccess(err)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newHungFixture(t)
+		_, err := f.openClient().Deliver(f.ctx, new(f.NewTransfer(0, 1, 5, 0)), client.DeliveryOptions{})
+		f.requireSuccess(err)
+	})
 }
 
 func TestLongInclusionDelayDoesNotDelayFailoverFromHungProducers(t *testing.T) {
-	f := newHungFixture(t)
-	_, err := f.openSender(client.SenderOptions{InclusionDelay: time.Hour}).Send(f.ctx, newRequest("order", 5))
-	f.requireSuccess(err)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newHungFixture(t)
+		_, err := f.openSender(client.SenderOptions{InclusionDelay: time.Hour}).Send(f.ctx, newRequest("order", 5))
+		f.requireSuccess(err)
+	})
 }

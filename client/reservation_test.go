@@ -17,6 +17,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -143,7 +144,7 @@ func (m *manualChain) requireNotSigned(sender *client.Sender, request client.Pay
 
 func TestOrderBehindAnOpenPaymentIsNotAlsoPaidByAnotherDevice(t *testing.T) {
 	for _, isNewKey := range []bool{false, true} {
-		t.Run(fmt.Sprint("IsNewKey ", isNewKey), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint("IsNewKey ", isNewKey), func(t *testing.T) {
 			m := newManualChain(t)
 			first, second, order := m.openDevice(), m.openDevice(), newRequest("order", 10)
 			_, err := first.Start(m.ctx, newRequest("earlier", 1))
@@ -163,45 +164,49 @@ func TestOrderBehindAnOpenPaymentIsNotAlsoPaidByAnotherDevice(t *testing.T) {
 }
 
 func TestNonceOfAnUnresolvedPaymentMayHavePaidAnyOrder(t *testing.T) {
-	m := newManualChain(t)
-	m.config.HaltTimeout = 200 * time.Millisecond
-	second, first, order := m.openDevice(), m.openDevice(), newRequest("order", 10)
-	_, err := first.Start(m.ctx, newRequest("earlier", 1))
-	m.requireSuccess(err)
-	m.waitForTransfers(0, 1)
-	first.Close()
-	_, err = second.Start(m.ctx, order)
-	m.requireSuccess(err)
-	m.AddBlock(m.waitForTransfers(0, 2)[1])
-	m.withholdPath(historyPath, m.Producers...)
-	first = m.openSender(client.SenderOptions{})
-	if _, err := first.Wait(m.ctx, "earlier"); !errors.Is(err, client.ErrUnresolved) {
-		t.Fatalf("the earlier payment gave %v", err)
-	}
-	if _, err := first.Start(m.ctx, order); !errors.Is(err, client.ErrIncompleteHistory) {
-		t.Fatalf("the order gave %v", err)
-	}
-	m.withholdPath("", m.Producers[0])
-	m.sendPayment(first, "order", 10)
-	m.requireReceived(10)
+	virtualnet.Run(t, func(t *testing.T) {
+		m := newManualChain(t)
+		m.config.HaltTimeout = 200 * time.Millisecond
+		second, first, order := m.openDevice(), m.openDevice(), newRequest("order", 10)
+		_, err := first.Start(m.ctx, newRequest("earlier", 1))
+		m.requireSuccess(err)
+		m.waitForTransfers(0, 1)
+		first.Close()
+		_, err = second.Start(m.ctx, order)
+		m.requireSuccess(err)
+		m.AddBlock(m.waitForTransfers(0, 2)[1])
+		m.withholdPath(historyPath, m.Producers...)
+		first = m.openSender(client.SenderOptions{})
+		if _, err := first.Wait(m.ctx, "earlier"); !errors.Is(err, client.ErrUnresolved) {
+			t.Fatalf("the earlier payment gave %v", err)
+		}
+		if _, err := first.Start(m.ctx, order); !errors.Is(err, client.ErrIncompleteHistory) {
+			t.Fatalf("the order gave %v", err)
+		}
+		m.withholdPath("", m.Producers[0])
+		m.sendPayment(first, "order", 10)
+		m.requireReceived(10)
+	})
 }
 
 func TestWithheldAccountDelaysAnOrderAndDoesNotRepeatIt(t *testing.T) {
-	m := newManualChain(t)
-	first, second, order := m.openDevice(), m.openDevice(), newRequest("order", 10)
-	var calls sync.WaitGroup
-	m.startBatch(&calls, first, newRequest("initial", 100))
-	m.executeDuring(&calls)
-	m.startBatch(&calls, second, order)
-	m.executeDuring(&calls)
-	m.withholdPath("/v1/accounts", m.Producers...)
-	_, err := first.Start(m.ctx, newRequest("earlier", 1))
-	m.requireSuccess(err)
-	_ = m.requireNotSigned(first, order)
-	m.withholdPath("", m.Producers...)
-	m.startBatch(&calls, first, newRequest("earlier", 1), order)
-	m.executeDuring(&calls)
-	m.requireReceived(111)
+	virtualnet.Run(t, func(t *testing.T) {
+		m := newManualChain(t)
+		first, second, order := m.openDevice(), m.openDevice(), newRequest("order", 10)
+		var calls sync.WaitGroup
+		m.startBatch(&calls, first, newRequest("initial", 100))
+		m.executeDuring(&calls)
+		m.startBatch(&calls, second, order)
+		m.executeDuring(&calls)
+		m.withholdPath("/v1/accounts", m.Producers...)
+		_, err := first.Start(m.ctx, newRequest("earlier", 1))
+		m.requireSuccess(err)
+		_ = m.requireNotSigned(first, order)
+		m.withholdPath("", m.Producers...)
+		m.startBatch(&calls, first, newRequest("earlier", 1), order)
+		m.executeDuring(&calls)
+		m.requireReceived(111)
+	})
 }
 
 func TestOverlappingBatchesOfTwoDevicesPayEachOrderOnce(t *testing.T) {
@@ -210,7 +215,7 @@ func TestOverlappingBatchesOfTwoDevicesPayEachOrderOnce(t *testing.T) {
 	slices.Reverse(reversed)
 	for name, secondBatch := range map[string][]client.PaymentRequest{"same": orders[:6], "reversed": reversed[3:], "overlapping": orders[3:], "single": orders[5:6]} {
 		for winner := range 2 {
-			t.Run(fmt.Sprint(name, " winner ", winner), func(t *testing.T) {
+			virtualnet.RunSubtest(t, fmt.Sprint(name, " winner ", winner), func(t *testing.T) {
 				m := newManualChain(t)
 				var calls sync.WaitGroup
 				m.startBatch(&calls, m.openDevice(), orders[:6]...)
@@ -229,53 +234,57 @@ func TestOverlappingBatchesOfTwoDevicesPayEachOrderOnce(t *testing.T) {
 }
 
 func TestRestoredDeviceWaitsForTheReservationOfALostOne(t *testing.T) {
-	m := newManualChain(t)
-	lost, orders := m.openDevice(), newBatch(5)
-	var calls sync.WaitGroup
-	calls.Go(func() { _, _ = lost.SendBatch(m.ctx, orders, nil) })
-	reservation := m.waitForTransfers(0, 1)[0]
-	m.AddBlock(reservation)
-	if memo, _ := protocol.SplitMemo(reservation.Memo); memo != "reserve-nonces-below:6" || m.waitForTransfers(5, 1)[0].Expiry > reservation.Expiry {
-		t.Fatalf("the reservation is %+v, and its last payment %+v", reservation, m.listExecutable(5))
-	}
-	lost.Close()
-	m.AddBlock(m.waitForTransfers(1, 1)[0])
-	restored := m.openDevice()
-	m.sendPayment(restored, "order-0", 1)
-	for range 2 { // the reservation is stored with the history
-		if err := m.requireNotSigned(restored, orders[4]); !errors.Is(err, client.ErrNoncesReserved) {
-			t.Fatalf("the last order gave %v", err)
+	virtualnet.Run(t, func(t *testing.T) {
+		m := newManualChain(t)
+		lost, orders := m.openDevice(), newBatch(5)
+		var calls sync.WaitGroup
+		calls.Go(func() { _, _ = lost.SendBatch(m.ctx, orders, nil) })
+		reservation := m.waitForTransfers(0, 1)[0]
+		m.AddBlock(reservation)
+		if memo, _ := protocol.SplitMemo(reservation.Memo); memo != "reserve-nonces-below:6" || m.waitForTransfers(5, 1)[0].Expiry > reservation.Expiry {
+			t.Fatalf("the reservation is %+v, and its last payment %+v", reservation, m.listExecutable(5))
 		}
-		restored.Close()
-		restored = m.openSender(client.SenderOptions{})
-	}
-	for m.GetLatestBlock().Header.Number < reservation.Expiry {
-		m.AddBlock()
-	}
-	m.startBatch(&calls, restored, orders...)
-	m.executeDuring(&calls)
-	m.requireReceived(5)
+		lost.Close()
+		m.AddBlock(m.waitForTransfers(1, 1)[0])
+		restored := m.openDevice()
+		m.sendPayment(restored, "order-0", 1)
+		for range 2 { // the reservation is stored with the history
+			if err := m.requireNotSigned(restored, orders[4]); !errors.Is(err, client.ErrNoncesReserved) {
+				t.Fatalf("the last order gave %v", err)
+			}
+			restored.Close()
+			restored = m.openSender(client.SenderOptions{})
+		}
+		for m.GetLatestBlock().Header.Number < reservation.Expiry {
+			m.AddBlock()
+		}
+		m.startBatch(&calls, restored, orders...)
+		m.executeDuring(&calls)
+		m.requireReceived(5)
+	})
 }
 
 func TestBatchOutlastsItsReservation(t *testing.T) {
-	m := newManualChain(t)
-	var calls sync.WaitGroup
-	m.startBatch(&calls, m.openDevice(), newBatch(5)...)
-	reservation := m.waitForTransfers(0, 1)[0]
-	for m.GetLatestBlock().Header.Number < reservation.Expiry-2 {
-		m.AddBlock()
-	}
-	m.executeDuring(&calls)
-	// The first payment is signed alone, in the reservation's last block.
-	if m.requireReceived(5); m.getNonce() != 7 {
-		t.Fatalf("the account's nonce is %d, expected 2 reservations and 5 payments", m.getNonce())
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		m := newManualChain(t)
+		var calls sync.WaitGroup
+		m.startBatch(&calls, m.openDevice(), newBatch(5)...)
+		reservation := m.waitForTransfers(0, 1)[0]
+		for m.GetLatestBlock().Header.Number < reservation.Expiry-2 {
+			m.AddBlock()
+		}
+		m.executeDuring(&calls)
+		// The first payment is signed alone, in the reservation's last block.
+		if m.requireReceived(5); m.getNonce() != 7 {
+			t.Fatalf("the account's nonce is %d, expected 2 reservations and 5 payments", m.getNonce())
+		}
+	})
 }
 
 // The crash is at the write of the expiry and its filler.
 func TestNonceGapUnderAReservationIsFilled(t *testing.T) {
 	for _, fault := range []string{"no crash", "crash before the write", "crash after the write"} {
-		t.Run(fault, func(t *testing.T) {
+		virtualnet.RunSubtest(t, fault, func(t *testing.T) {
 			m, orders := newManualChain(t), newBatch(4)
 			orders[0].Amount, orders[0].ExpiryBlocks = 100, 2
 			durable := m.config.Store
@@ -318,7 +327,7 @@ func TestNonceGapUnderAReservationIsFilled(t *testing.T) {
 // From seed 8 on, every order has AllowRetry and half of them expire early.
 func TestDevicesWithOverlappingOrdersNeverPayOneTwice(t *testing.T) {
 	for seed := range uint64(16) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m, orders := newManualChain(t), newBatch(16)
 			m.config.HaltTimeout = time.Second
 			deviceOrders := slices.Clone(orders)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -46,7 +47,7 @@ func (m *manualChain) requireState(sender *client.Sender, state client.State) {
 func TestRetryPaysADeadOrderOnce(t *testing.T) {
 	for _, state := range []client.State{client.StateExpired, client.StateReplaced} {
 		for _, otherDevice := range []string{"never", "before the report", "after the report", "during the retry"} {
-			t.Run(fmt.Sprint(state, ", and another device pays ", otherDevice), func(t *testing.T) {
+			virtualnet.RunSubtest(t, fmt.Sprint(state, ", and another device pays ", otherDevice), func(t *testing.T) {
 				m := newManualChain(t)
 				sender, store := m.startDeadPayment(state), m.config.Store
 				var calls sync.WaitGroup
@@ -83,7 +84,7 @@ func TestRetryPaysADeadOrderOnce(t *testing.T) {
 
 func TestRetryPaysOnceAcrossACrashAtAnyWrite(t *testing.T) {
 	for index := range 4 {
-		t.Run(fmt.Sprintf("write %d applied %t", index/2, index%2 == 1), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprintf("write %d applied %t", index/2, index%2 == 1), func(t *testing.T) {
 			m := newManualChain(t)
 			durable := m.config.Store
 			crashing := &crashingStore{Store: durable, isLastApplied: index%2 == 1}
@@ -109,25 +110,27 @@ func TestRetryPaysOnceAcrossACrashAtAnyWrite(t *testing.T) {
 }
 
 func TestRetrySignsNothingWithoutTheHistory(t *testing.T) {
-	m := newManualChain(t)
-	sender := m.startDeadPayment(client.StateExpired)
-	m.requireState(sender, client.StateExpired)
-	m.AddBlock(m.NewTransfer(0, 2, 9, 0))
-	m.withholdPath(historyPath, m.Producers...)
-	if err := m.requireNotSigned(sender, newRetry(5)); !errors.Is(err, client.ErrIncompleteHistory) {
-		t.Fatalf("the retry gave %v", err)
-	}
-	if err := m.requireNotSigned(sender, newRetry(6)); !errors.Is(err, client.ErrKeyReused) {
-		t.Fatalf("another amount gave %v", err)
-	}
-	m.requireState(sender, client.StateExpired)
+	virtualnet.Run(t, func(t *testing.T) {
+		m := newManualChain(t)
+		sender := m.startDeadPayment(client.StateExpired)
+		m.requireState(sender, client.StateExpired)
+		m.AddBlock(m.NewTransfer(0, 2, 9, 0))
+		m.withholdPath(historyPath, m.Producers...)
+		if err := m.requireNotSigned(sender, newRetry(5)); !errors.Is(err, client.ErrIncompleteHistory) {
+			t.Fatalf("the retry gave %v", err)
+		}
+		if err := m.requireNotSigned(sender, newRetry(6)); !errors.Is(err, client.ErrKeyReused) {
+			t.Fatalf("another amount gave %v", err)
+		}
+		m.requireState(sender, client.StateExpired)
+	})
 }
 
 // The sender reads the other device's transfer while its own, which has failed, is still open.
 func TestRetryOfAFailedTransferFindsAnotherDevicesRetry(t *testing.T) {
 	const amount = protocol.TestAccountBalance + 1
 	for _, hasRestart := range []bool{false, true} {
-		t.Run(fmt.Sprint("restart ", hasRestart), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint("restart ", hasRestart), func(t *testing.T) {
 			m := newManualChain(t)
 			sender, store := m.openSender(client.SenderOptions{}), m.config.Store
 			failed, err := sender.Start(m.ctx, newRequest("order", amount))

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -17,7 +18,7 @@ func TestOrdersArePaidOnceWhateverTheSponsorDoes(t *testing.T) {
 	// A call that starts after the others were refused fills at most 8 nonces, and would otherwise wait for the reservation's end.
 	const orderCount = 9
 	for seed := range uint64(3) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint("seed=", seed), func(t *testing.T) {
 			f := newSponsorFixture(t)
 			// Each amount has its own two bits, so the sum counts the payments of each order.
 			requests, expected := newRequests(orderCount, 0), uint64(0)

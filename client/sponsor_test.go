@@ -12,6 +12,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
@@ -24,7 +25,6 @@ const (
 )
 
 func newSponsorFixture(t *testing.T) *fixture {
-	t.Parallel()
 	options := testapi.NewOptions()
 	options.EpochDuration, options.MinFee = time.Hour, sponsoredFee
 	f := startFixture(t, testchain.New(options), &client.MemoryStore{})
@@ -77,7 +77,7 @@ func TestSponsoredUserSpendsItsWholeBalance(t *testing.T) {
 		count, feeCount uint64
 		isOnlyDevice    bool
 	}{"single": {1, 1, false}, "reservation": {10, 11, false}, "confirmation": {10, 11, true}} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f := newSponsorFixture(t)
 			f.AddBlock(f.NewTransfer(0, userIndex, 1000, 0))
 			sender, err := f.openClient().OpenSender(f.ctx, protocol.DeriveTestAccountKey(userIndex), client.SenderOptions{Sponsor: f.newSponsor(), IsOnlyDevice: testCase.isOnlyDevice})
@@ -111,7 +111,7 @@ func TestFailedSponsorLeavesNoPaymentAndHoldsNoExecutableTransfer(t *testing.T) 
 		"no signature":  {nil, nil, client.ErrBadSignature},
 		"no answer":     {nil, nil, context.Canceled},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f := newSponsorFixture(t)
 			ctx, cancel := context.WithCancel(f.ctx)
 			defer cancel()
@@ -149,7 +149,7 @@ func TestFailedSponsorLeavesNoPaymentAndHoldsNoExecutableTransfer(t *testing.T) 
 
 func TestRefusedBatchContinuesWhenItIsRepeated(t *testing.T) {
 	for name, grantedCount := range map[string]int32{"reservation": 0, "payments": 1} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f := newSponsorFixture(t)
 			var callCount atomic.Int32
 			sender := f.openSender(client.SenderOptions{Sponsor: f.newGatedSponsor(func(context.Context, []client.SponsorshipRequest) error {
@@ -173,92 +173,98 @@ func TestRefusedBatchContinuesWhenItIsRepeated(t *testing.T) {
 
 // The first payment is stored while the second holds nonce 2 without a signature. Another device then uses that nonce.
 func TestCrashBeforeASignatureHidesNoPaymentOfAnotherDevice(t *testing.T) {
-	f := newSponsorFixture(t)
-	isWaiting := make(chan struct{})
-	key := protocol.DeriveTestAccountKey(0)
-	sender, err := f.openClient().OpenSenderWithSigner(f.ctx, testSigner{key.PublicKey(), func(ctx context.Context, request client.SigningRequest) (protocol.Ed25519Signature, error) {
-		if request.Transfer.Nonce == 2 {
-			close(isWaiting)
-			<-ctx.Done()
-		}
-		return key.Sign(request.Message), ctx.Err()
-	}}, client.SenderOptions{IsOnlyDevice: true})
-	f.requireSuccess(err)
-	requests := newRequests(3, 1)
-	requests[0].IsNewKey = true
-	isClosed := make(chan struct{})
-	go func() {
-		_, _ = sender.SendBatch(f.ctx, requests, nil)
-		close(isClosed)
-	}()
-	<-isWaiting
-	_, err = sender.Wait(f.ctx, "row-1")
-	f.requireSuccess(err)
-	sender.Close()
-	<-isClosed
-	for _, store := range []client.Store{&client.MemoryStore{}, f.config.Store} {
-		f.config.Store = store
-		_, err = f.openSender(client.SenderOptions{}).Send(f.ctx, newRequest("other order", 100))
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newSponsorFixture(t)
+		isWaiting := make(chan struct{})
+		key := protocol.DeriveTestAccountKey(0)
+		sender, err := f.openClient().OpenSenderWithSigner(f.ctx, testSigner{key.PublicKey(), func(ctx context.Context, request client.SigningRequest) (protocol.Ed25519Signature, error) {
+			if request.Transfer.Nonce == 2 {
+				close(isWaiting)
+				<-ctx.Done()
+			}
+			return key.Sign(request.Message), ctx.Err()
+		}}, client.SenderOptions{IsOnlyDevice: true})
 		f.requireSuccess(err)
-	}
-	f.requireReceived(102)
+		requests := newRequests(3, 1)
+		requests[0].IsNewKey = true
+		isClosed := make(chan struct{})
+		go func() {
+			_, _ = sender.SendBatch(f.ctx, requests, nil)
+			close(isClosed)
+		}()
+		<-isWaiting
+		_, err = sender.Wait(f.ctx, "row-1")
+		f.requireSuccess(err)
+		sender.Close()
+		<-isClosed
+		for _, store := range []client.Store{&client.MemoryStore{}, f.config.Store} {
+			f.config.Store = store
+			_, err = f.openSender(client.SenderOptions{}).Send(f.ctx, newRequest("other order", 100))
+			f.requireSuccess(err)
+		}
+		f.requireReceived(102)
+	})
 }
 
 func TestSponsoredPaymentResumesWithoutItsSponsor(t *testing.T) {
-	f := newSponsorFixture(t)
-	servers := slices.Concat(f.Producers, f.Hosts)
-	testapi.SetBehavior(refuseSubmissions, servers...)
-	sender := f.openSender(client.SenderOptions{Sponsor: f.newSponsor()})
-	started, err := sender.Start(f.ctx, newRequest("order", 7))
-	f.requireSuccess(err)
-	sender.Close()
-	testapi.SetBehavior(nil, servers...)
-	for _, store := range []client.Store{f.config.Store, &client.MemoryStore{}} {
-		f.config.Store = store
-		if payment, err := f.openSender(client.SenderOptions{}).Send(f.ctx, newRequest("order", 7)); err != nil || payment.ID != started.ID {
-			t.Fatalf("the payment is %s with error %v, expected %s", payment.ID, err, started.ID)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newSponsorFixture(t)
+		servers := slices.Concat(f.Producers, f.Hosts)
+		testapi.SetBehavior(refuseSubmissions, servers...)
+		sender := f.openSender(client.SenderOptions{Sponsor: f.newSponsor()})
+		started, err := sender.Start(f.ctx, newRequest("order", 7))
+		f.requireSuccess(err)
+		sender.Close()
+		testapi.SetBehavior(nil, servers...)
+		for _, store := range []client.Store{f.config.Store, &client.MemoryStore{}} {
+			f.config.Store = store
+			if payment, err := f.openSender(client.SenderOptions{}).Send(f.ctx, newRequest("order", 7)); err != nil || payment.ID != started.ID {
+				t.Fatalf("the payment is %s with error %v, expected %s", payment.ID, err, started.ID)
+			}
 		}
-	}
-	f.requireReceived(7)
-	f.requireSponsoredFees(1)
+		f.requireReceived(7)
+		f.requireSponsoredFees(1)
+	})
 }
 
 func TestRefusedRetryKeepsTheExpiredPayment(t *testing.T) {
-	f := newSponsorFixture(t)
-	servers := slices.Concat(f.Producers, f.Hosts)
-	testapi.SetBehavior(refuseSubmissions, servers...)
-	const refusedFee = sponsoredFee + 2
-	sender := f.openSender(client.SenderOptions{InclusionDelay: time.Millisecond, Sponsor: f.newGatedSponsor(func(_ context.Context, requests []client.SponsorshipRequest) error {
-		if requests[0].Transfer.Fee == refusedFee {
-			return client.ErrSponsorRefused
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newSponsorFixture(t)
+		servers := slices.Concat(f.Producers, f.Hosts)
+		testapi.SetBehavior(refuseSubmissions, servers...)
+		const refusedFee = sponsoredFee + 2
+		sender := f.openSender(client.SenderOptions{InclusionDelay: time.Millisecond, Sponsor: f.newGatedSponsor(func(_ context.Context, requests []client.SponsorshipRequest) error {
+			if requests[0].Transfer.Fee == refusedFee {
+				return client.ErrSponsorRefused
+			}
+			return nil
+		})})
+		request := newRequest("order", 7)
+		request.ExpiryBlocks = 2
+		if payment, _ := sender.Send(f.ctx, request); payment.State != client.StateExpired {
+			t.Fatalf("the payment is %q, expected expired", payment.State)
 		}
-		return nil
-	})})
-	request := newRequest("order", 7)
-	request.ExpiryBlocks = 2
-	if payment, _ := sender.Send(f.ctx, request); payment.State != client.StateExpired {
-		t.Fatalf("the payment is %q, expected expired", payment.State)
-	}
-	testapi.SetBehavior(nil, servers...)
-	retry := newRequest("order", 7)
-	retry.AllowRetry, retry.Fee = true, refusedFee
-	if _, err := sender.Send(f.ctx, retry); !errors.Is(err, client.ErrSponsorRefused) {
-		t.Fatalf("error is %v, expected ErrSponsorRefused", err)
-	}
-	if payment, _ := sender.Send(f.ctx, request); payment.State != client.StateExpired {
-		t.Fatalf("without AllowRetry the payment is %q, expected expired", payment.State)
-	}
-	retry.Fee = 2 * sponsoredFee
-	_, err := sender.Send(f.ctx, retry)
-	f.requireSuccess(err)
-	f.requireReceived(7)
-	f.requireSponsoredFees(2)
+		testapi.SetBehavior(nil, servers...)
+		retry := newRequest("order", 7)
+		retry.AllowRetry, retry.Fee = true, refusedFee
+		if _, err := sender.Send(f.ctx, retry); !errors.Is(err, client.ErrSponsorRefused) {
+			t.Fatalf("error is %v, expected ErrSponsorRefused", err)
+		}
+		if payment, _ := sender.Send(f.ctx, request); payment.State != client.StateExpired {
+			t.Fatalf("without AllowRetry the payment is %q, expected expired", payment.State)
+		}
+		retry.Fee = 2 * sponsoredFee
+		_, err := sender.Send(f.ctx, retry)
+		f.requireSuccess(err)
+		f.requireReceived(7)
+		f.requireSponsoredFees(2)
+	})
 }
 
 // The idle sender assumes nonce 1, which another device has used, so the payment needs a second sponsorship.
 func TestSponsoredPaymentThatLostItsNonce(t *testing.T) {
 	for _, isRefused := range []bool{false, true} {
-		t.Run(fmt.Sprint("isRefused=", isRefused), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint("isRefused=", isRefused), func(t *testing.T) {
 			f := newSponsorFixture(t)
 			sender := f.openSender(client.SenderOptions{Sponsor: f.newGatedSponsor(func(_ context.Context, requests []client.SponsorshipRequest) error {
 				if isRefused && requests[0].Transfer.Nonce == 2 {
@@ -284,12 +290,14 @@ func TestSponsoredPaymentThatLostItsNonce(t *testing.T) {
 }
 
 func TestSenderIsNotItsOwnSponsor(t *testing.T) {
-	f := newSponsorFixture(t)
-	f.config.Store = &client.MemoryStore{}
-	sender := f.openSender(client.SenderOptions{Sponsor: f.openClient().NewKeySponsor(protocol.DeriveTestAccountKey(0))})
-	if _, err := sender.Send(f.ctx, newRequest("order", 7)); !errors.Is(err, protocol.ErrInvalid) {
-		t.Fatalf("error for the sender as its own sponsor is %v, expected ErrInvalid", err)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newSponsorFixture(t)
+		f.config.Store = &client.MemoryStore{}
+		sender := f.openSender(client.SenderOptions{Sponsor: f.openClient().NewKeySponsor(protocol.DeriveTestAccountKey(0))})
+		if _, err := sender.Send(f.ctx, newRequest("order", 7)); !errors.Is(err, protocol.ErrInvalid) {
+			t.Fatalf("error for the sender as its own sponsor is %v, expected ErrInvalid", err)
+		}
+	})
 }
 
 type testSigner struct {
@@ -304,49 +312,53 @@ func (s testSigner) Sign(ctx context.Context, request client.SigningRequest) (pr
 }
 
 func TestExternalSignerThatDeclinesOrErrsLeavesTheNonceFree(t *testing.T) {
-	f := newSponsorFixture(t)
-	key, errDeclined := protocol.DeriveTestAccountKey(0), errors.New("declined")
-	sender, err := f.openClient().OpenSenderWithSigner(f.ctx, testSigner{key.PublicKey(), func(_ context.Context, request client.SigningRequest) (protocol.Ed25519Signature, error) {
-		switch request.Transfer.Amount {
-		case 1:
-			return protocol.Ed25519Signature{}, errDeclined
-		case 2:
-			return key.Sign(nil), nil
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newSponsorFixture(t)
+		key, errDeclined := protocol.DeriveTestAccountKey(0), errors.New("declined")
+		sender, err := f.openClient().OpenSenderWithSigner(f.ctx, testSigner{key.PublicKey(), func(_ context.Context, request client.SigningRequest) (protocol.Ed25519Signature, error) {
+			switch request.Transfer.Amount {
+			case 1:
+				return protocol.Ed25519Signature{}, errDeclined
+			case 2:
+				return key.Sign(nil), nil
+			}
+			return key.Sign(request.Transfer.BuildSenderMessage(request.ChainID)), nil
+		}}, client.SenderOptions{})
+		f.requireSuccess(err)
+		defer sender.Close()
+		for index, expected := range []error{errDeclined, client.ErrBadSignature, nil} {
+			if payment, err := sender.Send(f.ctx, newRequest("order", uint64(index+1))); !errors.Is(err, expected) || payment.Transfer.Nonce != 0 {
+				t.Fatalf("amount %d has nonce %d and error %v, expected 0 and %v", index+1, payment.Transfer.Nonce, err, expected)
+			}
 		}
-		return key.Sign(request.Transfer.BuildSenderMessage(request.ChainID)), nil
-	}}, client.SenderOptions{})
-	f.requireSuccess(err)
-	defer sender.Close()
-	for index, expected := range []error{errDeclined, client.ErrBadSignature, nil} {
-		if payment, err := sender.Send(f.ctx, newRequest("order", uint64(index+1))); !errors.Is(err, expected) || payment.Transfer.Nonce != 0 {
-			t.Fatalf("amount %d has nonce %d and error %v, expected 0 and %v", index+1, payment.Transfer.Nonce, err, expected)
-		}
-	}
-	f.requireReceived(3)
+		f.requireReceived(3)
+	})
 }
 
 // The last row is too far behind the refused nonces to fill them.
 func TestRefusalEndsTheCallsThatAreBoundToLaterNonces(t *testing.T) {
-	f := newSponsorFixture(t)
-	sender := f.openSender(client.SenderOptions{Sponsor: f.newGatedSponsor(func(_ context.Context, requests []client.SponsorshipRequest) error {
-		if requests[0].Transfer.Nonce > 0 {
-			return client.ErrSponsorRefused
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newSponsorFixture(t)
+		sender := f.openSender(client.SenderOptions{Sponsor: f.newGatedSponsor(func(_ context.Context, requests []client.SponsorshipRequest) error {
+			if requests[0].Transfer.Nonce > 0 {
+				return client.ErrSponsorRefused
+			}
+			return nil
+		})})
+		requests := newRequests(20, 5)
+		if _, err := sender.SendBatch(f.ctx, requests, nil); !errors.Is(err, client.ErrSponsorRefused) {
+			t.Fatalf("error is %v, expected ErrSponsorRefused", err)
 		}
-		return nil
-	})})
-	requests := newRequests(20, 5)
-	if _, err := sender.SendBatch(f.ctx, requests, nil); !errors.Is(err, client.ErrSponsorRefused) {
-		t.Fatalf("error is %v, expected ErrSponsorRefused", err)
-	}
-	result := make(chan error, 1)
-	go func() {
-		_, err := sender.Send(f.ctx, requests[19])
-		result <- err
-	}()
-	for len(result) == 0 {
-		_, _ = sender.Send(f.ctx, requests[0])
-	}
-	if err := <-result; !errors.Is(err, client.ErrSponsorRefused) {
-		t.Fatalf("error is %v, expected ErrSponsorRefused", err)
-	}
+		result := make(chan error, 1)
+		go func() {
+			_, err := sender.Send(f.ctx, requests[19])
+			result <- err
+		}()
+		for len(result) == 0 {
+			_, _ = sender.Send(f.ctx, requests[0])
+		}
+		if err := <-result; !errors.Is(err, client.ErrSponsorRefused) {
+			t.Fatalf("error is %v, expected ErrSponsorRefused", err)
+		}
+	})
 }

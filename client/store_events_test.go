@@ -15,6 +15,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -153,7 +154,7 @@ func (r *eventRun) checkDuring(devices *sync.WaitGroup, seed uint64) {
 // Each seed fixes the choices of each device and of the producers, but not the timing.
 func TestCopiedRestoredAndPartlyLostStoresNeverPayAnOrderTwice(t *testing.T) {
 	for seed := range uint64(4) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := newEventRun(t, seed)
 			var devices sync.WaitGroup
 			for device := range uint64(3) {
@@ -176,7 +177,7 @@ func TestCopiedRestoredAndPartlyLostStoresNeverPayAnOrderTwice(t *testing.T) {
 
 func TestOnlyDevicesWithRandomTurnsNeverPayAnOrderTwice(t *testing.T) {
 	for seed := range uint64(4) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := newEventRun(t, seed)
 			var devices sync.WaitGroup
 			devices.Go(func() {

@@ -16,6 +16,7 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -110,28 +111,34 @@ func (f *fixture) storeVersion1Payments() *recordingStore {
 }
 
 func TestChangedBitInTheStoreNeverChangesAnAnswer(t *testing.T) {
-	f := newFixture(t)
-	store, _, _ := f.storePayments()
-	f.requireDamageIsDetected(store, 5)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		store, _, _ := f.storePayments()
+		f.requireDamageIsDetected(store, 5)
+	})
 }
 
 func TestChangedBitInAVersion1StoreNeverChangesAnAnswer(t *testing.T) {
-	f := newFixture(t)
-	f.requireDamageIsDetected(f.storeVersion1Payments(), 7)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.requireDamageIsDetected(f.storeVersion1Payments(), 7)
+	})
 }
 
 func TestVersion1StoreKeepsItsPaymentsButNotItsNonce(t *testing.T) {
-	f := newFixture(t)
-	f.storeVersion1Payments()
-	f.SetHalted(false)
-	for range 2 {
-		sender := f.openSender(client.SenderOptions{})
-		f.sendPayment(sender, "new", 100)
-		f.sendPayment(sender, "open", 70)
-		f.sendPayment(sender, "closed", 5)
-		sender.Close()
-	}
-	f.requireReceived(175)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.storeVersion1Payments()
+		f.SetHalted(false)
+		for range 2 {
+			sender := f.openSender(client.SenderOptions{})
+			f.sendPayment(sender, "new", 100)
+			f.sendPayment(sender, "open", 70)
+			f.sendPayment(sender, "closed", 5)
+			sender.Close()
+		}
+		f.requireReceived(175)
+	})
 }
 
 // copyRecords writes the records of source that isCopied selects into target, as a copy of files does.
@@ -179,7 +186,7 @@ func (f *fixture) convertToVersion2(store *recordingStore) {
 
 func TestLostSegmentsNeverPayAnOrderAgain(t *testing.T) {
 	for index := range 6 {
-		t.Run(fmt.Sprintf("order %d version %d", index/2, 2+index%2), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprintf("order %d version %d", index/2, 2+index%2), func(t *testing.T) {
 			f, orders, store, partial := newFixture(t), newBatch(3), newRecordingStore(), &client.MemoryStore{}
 			for _, order := range orders {
 				f.sendFromStore(store, order)
@@ -202,7 +209,7 @@ func TestLostSegmentsNeverPayAnOrderAgain(t *testing.T) {
 
 func TestBackupOverAnotherStoreNeverPaysAnOrderAgain(t *testing.T) {
 	for _, count := range []int{4, 2100} { // the larger store has an index record
-		t.Run(fmt.Sprint(count, " orders"), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint(count, " orders"), func(t *testing.T) {
 			f, orders := newFixture(t), newBatch(count)
 			lost, backup, replacement := newRecordingStore(), newRecordingStore(), newRecordingStore()
 			f.sendFromStore(lost, orders[0])
@@ -222,7 +229,7 @@ func TestBackupOverAnotherStoreNeverPaysAnOrderAgain(t *testing.T) {
 
 func TestVersion2StoreSearchesTheNoncesThatItPassed(t *testing.T) {
 	for _, isPruned := range []bool{false, true} {
-		t.Run(fmt.Sprint("pruned ", isPruned), func(t *testing.T) {
+		virtualnet.RunSubtest(t, fmt.Sprint("pruned ", isPruned), func(t *testing.T) {
 			f, store := newFixture(t), newRecordingStore()
 			f.executeTransfer(5, "")
 			// Version 0.2 read the transfer without a reference and kept nothing of it.
@@ -251,53 +258,59 @@ func TestVersion2StoreSearchesTheNoncesThatItPassed(t *testing.T) {
 }
 
 func TestPaddedKeyOfAVersion2StoreIsFoundInAnyForm(t *testing.T) {
-	f, store, padded := newFixture(t), newRecordingStore(), "order "
-	f.sendFromStore(store, newRequest(padded, 5))
-	// Version 0.2 stored the payment under the reference of the padded key.
-	publicKey := protocol.DeriveTestAccountKey(0).PublicKey()
-	for key, value := range maps.Clone(store.values) {
-		edited := strings.ReplaceAll(string(value), protocol.DeriveReference(publicKey, "order").String(), protocol.DeriveReference(publicKey, padded).String())
-		f.requireSuccess(store.Save(key, []byte(edited)))
-	}
-	f.convertToVersion2(store)
-	f.sendPayment(f.openSender(client.SenderOptions{}), "order", 5)
-	f.requireReceived(5)
+	virtualnet.Run(t, func(t *testing.T) {
+		f, store, padded := newFixture(t), newRecordingStore(), "order "
+		f.sendFromStore(store, newRequest(padded, 5))
+		// Version 0.2 stored the payment under the reference of the padded key.
+		publicKey := protocol.DeriveTestAccountKey(0).PublicKey()
+		for key, value := range maps.Clone(store.values) {
+			edited := strings.ReplaceAll(string(value), protocol.DeriveReference(publicKey, "order").String(), protocol.DeriveReference(publicKey, padded).String())
+			f.requireSuccess(store.Save(key, []byte(edited)))
+		}
+		f.convertToVersion2(store)
+		f.sendPayment(f.openSender(client.SenderOptions{}), "order", 5)
+		f.requireReceived(5)
+	})
 }
 
 func TestVersion2StoreKeepsItsPayments(t *testing.T) {
-	f := newFixture(t)
-	store, _, _ := f.storePayments()
-	f.convertToVersion2(store)
-	f.SetHalted(false)
-	testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
-	for range 2 {
-		sender := f.openSender(client.SenderOptions{})
-		f.sendPayment(sender, "open", 70)
-		f.sendPayment(sender, "closed", 5)
-		f.sendPayment(sender, "new", 100)
-		sender.Close()
-	}
-	f.requireReceived(175)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		store, _, _ := f.storePayments()
+		f.convertToVersion2(store)
+		f.SetHalted(false)
+		testapi.SetBehavior(pruneHistory(1<<30), f.Producers...)
+		for range 2 {
+			sender := f.openSender(client.SenderOptions{})
+			f.sendPayment(sender, "open", 70)
+			f.sendPayment(sender, "closed", 5)
+			f.sendPayment(sender, "new", 100)
+			sender.Close()
+		}
+		f.requireReceived(175)
+	})
 }
 
 func TestLostRecordIsReportedOrRecoveredFromTheChain(t *testing.T) {
-	f := newFixture(t)
-	store, _, _ := f.storePayments()
-	f.SetHalted(false)
-	for _, lostKey := range slices.Sorted(maps.Keys(store.values)) {
-		f.config.Store = &client.MemoryStore{}
-		for key, value := range store.values {
-			if key != lostKey {
-				f.requireSuccess(f.config.Store.Save(key, value))
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		store, _, _ := f.storePayments()
+		f.SetHalted(false)
+		for _, lostKey := range slices.Sorted(maps.Keys(store.values)) {
+			f.config.Store = &client.MemoryStore{}
+			for key, value := range store.values {
+				if key != lostKey {
+					f.requireSuccess(f.config.Store.Save(key, value))
+				}
+			}
+			sender, err := f.openClient().OpenSender(f.ctx, protocol.DeriveTestAccountKey(0), client.SenderOptions{})
+			if !errors.Is(err, client.ErrDamagedStore) {
+				f.requireSuccess(err)
+				f.sendPayment(sender, "closed", 5)
+				f.sendPayment(sender, "open", 70)
+				sender.Close()
 			}
 		}
-		sender, err := f.openClient().OpenSender(f.ctx, protocol.DeriveTestAccountKey(0), client.SenderOptions{})
-		if !errors.Is(err, client.ErrDamagedStore) {
-			f.requireSuccess(err)
-			f.sendPayment(sender, "closed", 5)
-			f.sendPayment(sender, "open", 70)
-			sender.Close()
-		}
-	}
-	f.requireReceived(75)
+		f.requireReceived(75)
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -49,7 +50,7 @@ func TestWatchSplitsABacklogIntoProvedUpdates(t *testing.T) {
 		// falsePageIndex is that of the later page which lacks a transfer. The first pass has 4.
 		falsePageIndex int32
 	}{"honest": {}, "underpaid fee": {hasUnderpaidFee: true}, "omission in the first pass": {falsePageIndex: 2}, "omission in the second pass": {falsePageIndex: 5}} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f := newFixtureWithInterval(t, time.Minute)
 			f.config.Endpoints = f.ListURLs()[:1]
 			watcher := f.openClient()

@@ -15,38 +15,41 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // The block that a halt has delayed becomes final after the watch has read the account, and has a timestamp from before the call.
 func TestFirstWatchInAHaltReportsTheDelayedPayment(t *testing.T) {
-	f, address := newFixture(t), testchain.GetAddress(1)
-	f.SetClockOffset(-time.Minute)
-	f.AddBlock()
-	watcher := f.openClient()
-	endHalt := sync.OnceFunc(func() {
-		f.AddBlock(f.NewTransfer(0, 1, 2, 0))
-		f.SetClockOffset(0)
+	virtualnet.Run(t, func(t *testing.T) {
+		f, address := newFixture(t), testchain.GetAddress(1)
+		f.SetClockOffset(-time.Minute)
 		f.AddBlock()
+		watcher := f.openClient()
+		endHalt := sync.OnceFunc(func() {
+			f.AddBlock(f.NewTransfer(0, 1, 2, 0))
+			f.SetClockOffset(0)
+			f.AddBlock()
+		})
+		testapi.SetBehavior(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+			if isStateRead := strings.HasPrefix(request.URL.Path, "/v1/accounts/") && strings.Count(request.URL.Path, "/") == 3; !isStateRead && request.URL.Path != "/v1/status" {
+				endHalt()
+			}
+			next.ServeHTTP(writer, request)
+		}, f.Producers...)
+		ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
+		defer cancel()
+		errReported := errors.New("the payment was reported")
+		err := watcher.WatchPayments(ctx, address, client.WatchOptions{OnUpdate: func(statement *client.Statement) error {
+			if len(statement.Entries) > 0 {
+				return errReported
+			}
+			return nil
+		}})
+		if !errors.Is(err, errReported) {
+			t.Fatalf("the watch ended with %v, expected the payment", err)
+		}
 	})
-	testapi.SetBehavior(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if isStateRead := strings.HasPrefix(request.URL.Path, "/v1/accounts/") && strings.Count(request.URL.Path, "/") == 3; !isStateRead && request.URL.Path != "/v1/status" {
-			endHalt()
-		}
-		next.ServeHTTP(writer, request)
-	}, f.Producers...)
-	ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
-	defer cancel()
-	errReported := errors.New("the payment was reported")
-	err := watcher.WatchPayments(ctx, address, client.WatchOptions{OnUpdate: func(statement *client.Statement) error {
-		if len(statement.Entries) > 0 {
-			return errReported
-		}
-		return nil
-	}})
-	if !errors.Is(err, errReported) {
-		t.Fatalf("the watch ended with %v, expected the payment", err)
-	}
 }
 
 // readFirstUpdate runs a new process's watch up to its first update.
@@ -94,23 +97,25 @@ func (f *fixture) interruptFirstWatch(address protocol.Address) {
 }
 
 func TestStartWatchFixesThePositionOfEveryLaterWatch(t *testing.T) {
-	f := newFixture(t)
-	f.AddBlock(f.NewTransfer(0, merchantIndex, 5, 0))
-	watcher := f.openClient()
-	testapi.SetBehavior(refuseEverything, f.Producers...)
-	if _, err := watcher.StartWatch(f.ctx, merchant); !errors.Is(err, client.ErrWatchNotStarted) {
-		t.Fatalf("StartWatch in an outage returns %v", err)
-	}
-	testapi.SetBehavior(nil, f.Producers...)
-	first, err := watcher.StartWatch(f.ctx, merchant)
-	f.requireSuccess(err)
-	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 1))
-	testapi.SetBehavior(refuseEverything, f.Producers...)
-	if second, err := watcher.StartWatch(f.ctx, merchant); err != nil || second != first || first.Balance != 5 {
-		t.Fatalf("the positions are %+v and %+v: %v", first, second, err)
-	}
-	testapi.SetBehavior(nil, f.Producers...)
-	f.requireFirstUpdate(merchant, client.WatchOptions{StartTime: time.Now().Add(-time.Hour)}, 5, 12)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.AddBlock(f.NewTransfer(0, merchantIndex, 5, 0))
+		watcher := f.openClient()
+		testapi.SetBehavior(refuseEverything, f.Producers...)
+		if _, err := watcher.StartWatch(f.ctx, merchant); !errors.Is(err, client.ErrWatchNotStarted) {
+			t.Fatalf("StartWatch in an outage returns %v", err)
+		}
+		testapi.SetBehavior(nil, f.Producers...)
+		first, err := watcher.StartWatch(f.ctx, merchant)
+		f.requireSuccess(err)
+		f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 1))
+		testapi.SetBehavior(refuseEverything, f.Producers...)
+		if second, err := watcher.StartWatch(f.ctx, merchant); err != nil || second != first || first.Balance != 5 {
+			t.Fatalf("the positions are %+v and %+v: %v", first, second, err)
+		}
+		testapi.SetBehavior(nil, f.Producers...)
+		f.requireFirstUpdate(merchant, client.WatchOptions{StartTime: time.Now().Add(-time.Hour)}, 5, 12)
+	})
 }
 
 func TestRestartedFirstWatchProvesThePaymentsSinceItsFirstCall(t *testing.T) {
@@ -123,7 +128,7 @@ func TestRestartedFirstWatchProvesThePaymentsSinceItsFirstCall(t *testing.T) {
 		"clock ahead":     {merchantIndex, 0, -time.Hour},
 		"clock behind":    {merchantIndex, 0, time.Hour},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f, address := newFixture(t), testchain.GetAddress(test.index)
 			f.SetClockOffset(test.clockOffset)
 			f.interruptFirstWatch(address)
@@ -135,7 +140,7 @@ func TestRestartedFirstWatchProvesThePaymentsSinceItsFirstCall(t *testing.T) {
 
 func TestFirstWatchReportsThePaymentOfAShortOutageOrASlowAnswer(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"outage": 0, "slow answer": 2100 * time.Millisecond} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f := newFixture(t)
 			f.config.Endpoints = f.ListURLs()[:1]
 			testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
@@ -175,7 +180,7 @@ func TestFirstWatchReportsAPaymentBetweenItsCallAndATimelyAnswer(t *testing.T) {
 		"jump of timestamps": {laterClockOffset: 30 * time.Second},
 		"underpaid fee":      {isFeeUnderpaid: true},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f := newFixtureWithInterval(t, 5*time.Second) // a timely answer spans one block
 			f.config.Endpoints = f.ListURLs()[:1]
 			f.SetHalted(true)
@@ -204,29 +209,35 @@ func TestFirstWatchReportsAPaymentBetweenItsCallAndATimelyAnswer(t *testing.T) {
 }
 
 func TestFirstWatchReportsNoPaymentFromBeforeItsCall(t *testing.T) {
-	f := newFixture(t)
-	f.SetHalted(true)
-	timestampMS := f.AddBlock(f.NewTransfer(0, merchantIndex, 5, 0)).Header.TimestampMS
-	time.Sleep(time.Until(time.UnixMilli(int64(timestampMS) + 1)))
-	if update, err := f.readTimelyUpdate(); err != nil || update.OpeningBalance != 5 || len(update.Entries) > 0 {
-		t.Fatalf("the update is %+v, and the error is %v", update, err)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.SetHalted(true)
+		timestampMS := f.AddBlock(f.NewTransfer(0, merchantIndex, 5, 0)).Header.TimestampMS
+		time.Sleep(time.Until(time.UnixMilli(int64(timestampMS) + 1)))
+		if update, err := f.readTimelyUpdate(); err != nil || update.OpeningBalance != 5 || len(update.Entries) > 0 {
+			t.Fatalf("the update is %+v, and the error is %v", update, err)
+		}
+	})
 }
 
 func TestLateFirstWatchHasTheBalancesBeforeAnUnderpaidFee(t *testing.T) {
-	f := newFixture(t)
-	f.interruptFirstWatch(merchant)
-	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0), f.signMerchantTransfer(1, 100, 1000, 0))
-	f.requireFirstUpdate(merchant, client.WatchOptions{}, 0, 7, 0)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.interruptFirstWatch(merchant)
+		f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0), f.signMerchantTransfer(1, 100, 1000, 0))
+		f.requireFirstUpdate(merchant, client.WatchOptions{}, 0, 7, 0)
+	})
 }
 
 func TestLateFirstWatchOfAnAccountWithoutTransfersNeedsNoHistory(t *testing.T) {
-	f := newFixture(t)
-	f.interruptFirstWatch(merchant)
-	number := f.AddBlock().Header.Number
-	if update, err := f.readFirstUpdate(merchant, client.WatchOptions{}); err != nil || update.Start.Number < number {
-		t.Fatalf("the update is %+v, expected a start at number %d or later: %v", update, number, err)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.interruptFirstWatch(merchant)
+		number := f.AddBlock().Header.Number
+		if update, err := f.readFirstUpdate(merchant, client.WatchOptions{}); err != nil || update.Start.Number < number {
+			t.Fatalf("the update is %+v, expected a start at number %d or later: %v", update, number, err)
+		}
+	})
 }
 
 func TestLateFirstWatchEndsRatherThanOmitOrRepeatAPayment(t *testing.T) {
@@ -239,7 +250,7 @@ func TestLateFirstWatchEndsRatherThanOmitOrRepeatAPayment(t *testing.T) {
 		"pruning":         {0, editHistory(func(list *api.TransactionList) { omitPayment(list); list.FirstNumber = list.LastNumber + 1 })},
 		"earlier payment": {time.Hour, nil},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f := newFixture(t)
 			f.interruptFirstWatch(merchant)
 			f.SetClockOffset(-test.paymentAge)
@@ -262,35 +273,39 @@ func TestLateFirstWatchEndsRatherThanOmitOrRepeatAPayment(t *testing.T) {
 }
 
 func TestLateFirstWatchOmitsNoPaymentOfAPredecessor(t *testing.T) {
-	f := newFixture(t)
-	f.interruptFirstWatch(merchant)
-	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0))
-	f.SetHalted(true)
-	successor := startFixture(t, testchain.NewSuccessor(testapi.NewOptions(), f.GetLatestBlock()), f.config.Store)
-	if update, err := successor.readFirstUpdate(merchant, client.WatchOptions{}); !errors.Is(err, client.ErrLateStart) {
-		t.Fatalf("the update is %+v, and the error is %v", update, err)
-	}
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.interruptFirstWatch(merchant)
+		f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0))
+		f.SetHalted(true)
+		successor := startFixture(t, testchain.NewSuccessor(testapi.NewOptions(), f.GetLatestBlock()), f.config.Store)
+		if update, err := successor.readFirstUpdate(merchant, client.WatchOptions{}); !errors.Is(err, client.ErrLateStart) {
+			t.Fatalf("the update is %+v, and the error is %v", update, err)
+		}
+	})
 }
 
 func TestWatchErrorWrapsErrWatchNotStartedOnlyWithoutAPosition(t *testing.T) {
-	f := newFixture(t)
-	watcher := f.openClient()
-	for _, hasPosition := range []bool{false, true} {
-		testapi.SetBehavior(testapi.Refuse(api.CodeNotReady), f.Producers...)
-		ctx, cancel := context.WithCancel(f.ctx)
-		var firstError error
-		_ = watcher.WatchPayments(ctx, merchant, client.WatchOptions{
-			OnError: func(err error) {
-				firstError = cmp.Or(firstError, err)
-				testapi.SetBehavior(nil, f.Producers...)
-			},
-			OnUpdate: func(*client.Statement) error {
-				cancel()
-				return nil
-			},
-		})
-		if cancel(); firstError == nil || errors.Is(firstError, client.ErrWatchNotStarted) == hasPosition {
-			t.Errorf("hasPosition is %t, and the first error is %v", hasPosition, firstError)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		watcher := f.openClient()
+		for _, hasPosition := range []bool{false, true} {
+			testapi.SetBehavior(testapi.Refuse(api.CodeNotReady), f.Producers...)
+			ctx, cancel := context.WithCancel(f.ctx)
+			var firstError error
+			_ = watcher.WatchPayments(ctx, merchant, client.WatchOptions{
+				OnError: func(err error) {
+					firstError = cmp.Or(firstError, err)
+					testapi.SetBehavior(nil, f.Producers...)
+				},
+				OnUpdate: func(*client.Statement) error {
+					cancel()
+					return nil
+				},
+			})
+			if cancel(); firstError == nil || errors.Is(firstError, client.ErrWatchNotStarted) == hasPosition {
+				t.Errorf("hasPosition is %t, and the first error is %v", hasPosition, firstError)
+			}
 		}
-	}
+	})
 }
