@@ -208,10 +208,6 @@ func (f *Follower) addProofs(proven *protocol.Chain, proofs ...*protocol.EpochPr
 // appendEpoch stores the first of proofs with the state that getState returns outside the loop. onInvalid may be nil.
 func (f *Follower) appendEpoch(getState func() (*protocol.EpochState, error), onInvalid func(error)) {
 	proof := f.proofs[0]
-	if proof.Record.Configuration != nil {
-		f.Fail(fmt.Errorf("epoch %d changes the configuration, which this release cannot follow", proof.Record.Index))
-		return
-	}
 	f.isAppending, f.download = true, nil
 	f.Loop.Go(func() func() {
 		state, err := getState()

@@ -81,7 +81,7 @@ func expectWrongDepositCostsItsFee(ctx context.Context, r *Run, reader *client.C
 
 // runNewcomer takes one host through every state with the commands of an operator.
 func runNewcomer(ctx context.Context, r *Run, reader *client.Client) error {
-	host, err := r.startNewcomer(ctx, "newcomer")
+	host, err := r.startNewHost(ctx, "newcomer", false)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ func useShortEpochs(settings *Settings) {
 	settings.Size.Epochs = genesis.EpochOptions{Duration: 4 * time.Second, UnbondingEpochs: 2, BondAmount: 100}
 }
 
-// newcomer is a host that the genesis lacks.
+// newcomer is a node that the genesis lacks.
 type newcomer struct {
 	*keys.Private
 	directory string
@@ -32,29 +32,38 @@ type newcomer struct {
 	index int
 }
 
-// startNewcomer runs 'keys new' for a leaf with one checker, and starts it with only the chain ID and the producers as seeds.
-func (r *Run) startNewcomer(ctx context.Context, name string) (*newcomer, error) {
-	ports, err := devnet.ReservePorts(1, nil)
+// startNewHost starts a host with one checker that has only the chain ID, and the producers as seeds.
+func (r *Run) startNewHost(ctx context.Context, name string, hasAddress bool) (*newcomer, error) {
+	return r.startNewNode(ctx, name, api.RoleChecker, hasAddress, "--checkers", "1",
+		"--set", config.FormatAssignment("leaf.genesis_hash", r.Chain.ID.String()),
+		"--set", config.FormatListAssignment("leaf.seeds", r.Endpoints[:r.Size.ProducerCount]))
+}
+
+// startNewNode runs 'keys new' with further flags, and starts that node.
+func (r *Run) startNewNode(ctx context.Context, name string, role api.Role, hasAddress bool, flags ...string) (*newcomer, error) {
+	ports, err := devnet.ReservePorts(2, nil)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, ports.Release)
-	host, address := &newcomer{directory: filepath.Join(r.Directory, name)}, devnet.FormatLoopbackAddress(ports.Ports[0])
-	_, err = RunCommand(ctx, "keys", "new", "--role", "checker", "--name", name, "--checkers", "1", "--dir", host.directory,
-		"--set", config.FormatAssignment("http.address", address), "--set", config.FormatAssignment("leaf.genesis_hash", r.Chain.ID.String()),
-		"--set", config.FormatListAssignment("leaf.seeds", r.Endpoints[:r.Size.ProducerCount]))
+	node, address := &newcomer{directory: filepath.Join(r.Directory, name)}, devnet.FormatLoopbackAddress(ports.Ports[0])
+	if meshAddress := devnet.FormatLoopbackAddress(ports.Ports[1]); hasAddress {
+		flags = append(flags, "--address", meshAddress, "--set", config.FormatAssignment("public_address", meshAddress))
+	}
+	_, err = RunCommand(ctx, append([]string{"keys", "new", "--role", string(role), "--name", name, "--dir", node.directory,
+		"--set", config.FormatAssignment("http.address", address)}, flags...)...)
 	if err != nil {
 		return nil, err
 	}
-	if host.Private, err = keys.LoadPrivate(filepath.Join(host.directory, config.KeysFileName)); err != nil {
+	if node.Private, err = keys.LoadPrivate(filepath.Join(node.directory, config.KeysFileName)); err != nil {
 		return nil, err
 	}
-	host.index, err = r.Network.AddNode(devnet.Node{
-		Name: name, Role: api.RoleChecker, IsLeaf: true, APIURL: "http://" + address,
-		Command:       []string{r.getNode(0).Command[0], "node", "--config", filepath.Join(host.directory, config.FileName), "--cores", "1"},
-		DataDirectory: filepath.Join(host.directory, config.DataDirectoryName), LogFile: filepath.Join(host.directory, "node.log"),
+	node.index, err = r.Network.AddNode(devnet.Node{
+		Name: name, Role: role, IsLeaf: !hasAddress, APIURL: "http://" + address,
+		Command:       []string{r.getNode(0).Command[0], "node", "--config", filepath.Join(node.directory, config.FileName), "--cores", "1"},
+		DataDirectory: filepath.Join(node.directory, config.DataDirectoryName), LogFile: filepath.Join(node.directory, "node.log"),
 	})
-	return host, err
+	return node, err
 }
 
 // runStakeCommand runs a subcommand of 'stake' with its own state directory for each value of store. result may be nil.

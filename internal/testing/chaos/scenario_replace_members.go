@@ -1,0 +1,260 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/tools/dkg"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
+	"github.com/sitarapay/bucketchain/internal/tools/keys"
+	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/bls"
+)
+
+func init() {
+	registerEpisodeScenario(&Scenario{
+		Name: "replace-producer", Summary: "a configuration replaces a producer and the seal key, and the newcomer completes each quorum",
+		EditDefaults: func(settings *Settings) {
+			useShortEpochs(settings)
+			size := &settings.Size
+			size.HostCount, size.LeafHostCount, size.CheckerCount, size.BucketCount, settings.GatewayCount = 6, 6, 12, 2, 1
+		},
+		EditConfig: func(_ wire.Peer, configuration *config.Config) {
+			configuration.Producer.SnapshotSyncDistance = shortSyncDistance
+		},
+		Execute: executeReplaceProducer,
+	})
+	registerEpisodeScenario(&Scenario{
+		Name: "replace-pool", Summary: "a new mesh host and new leaves replace every founder, and then recover from empty disks",
+		EditDefaults: func(settings *Settings) {
+			useShortEpochs(settings)
+			size := &settings.Size
+			size.HostCount, size.CheckerCount, size.BucketCount, settings.GatewayCount = replacedHostCount, replacedHostCount, 1, 1
+		},
+		Execute: executeReplacePool,
+	})
+}
+
+// replacedHostCount is the smallest pool that tolerates a stopped host.
+const replacedHostCount = 4
+
+func executeReplaceProducer(ctx context.Context, r *Run) error {
+	reader, err := r.openClient(ctx, r.Endpoints...)
+	if err != nil {
+		return err
+	}
+	joiner, err := r.startNewNode(ctx, "producer-new", api.RoleProducer, true,
+		"--set", config.FormatAssignment("genesis_file", r.GenesisPath),
+		"--set", config.FormatAssignment("accounts_file", filepath.Join(r.Directory, genesis.AccountsFileName)),
+		"--set", config.FormatAssignment("peers_file", filepath.Join(r.Directory, config.PeersFileName)))
+	if err != nil {
+		return err
+	}
+	// The first producer is replaced, so every other one changes its index.
+	firstNumber, founders := r.Observer.GetLatestNumber(), r.ListProducers()
+	keysPaths := []string{filepath.Join(joiner.directory, config.KeysFileName)}
+	for _, peer := range founders[1:] {
+		keysPaths = append(keysPaths, r.getKeysPath(peer))
+	}
+	signed, err := r.signProducerChange(ctx, keysPaths)
+	if err != nil {
+		return err
+	}
+	if _, err := reader.SubmitNotices(ctx, []protocol.Notice{{Kind: protocol.NoticeConfiguration, Configuration: *signed}}); err != nil {
+		return err
+	}
+	if err := WaitUntil(ctx, "a final block of the new producers", func() bool { return r.getFinalEpoch().Configuration.Sequence == signed.Configuration.Sequence }); err != nil {
+		return err
+	}
+	if err := r.waitForNewNode(ctx, joiner); err != nil {
+		return err
+	}
+	r.ExpectWithin("max_gap", r.Observer.ComputeMaxGap(firstNumber), maxResumeDelay)
+	// Each seal now needs the newcomer's share.
+	r.AllowExit(founders[0])
+	if err := errors.Join(r.Network.KillNode(int(founders[0])), r.Network.KillNode(int(founders[1])), r.waitForBoundaries(ctx, 1)); err != nil {
+		return err
+	}
+	if err := errors.Join(r.Network.KillNode(joiner.index), r.Network.StartNode(joiner.index), r.waitForNewNode(ctx, joiner)); err != nil {
+		return fmt.Errorf("after the newcomer's restart: %w", err)
+	}
+	if _, err := r.waitForBlockBuiltAfter(ctx, r.takeCheckpoint(), "a block after the newcomer's restart", nil); err != nil {
+		return err
+	}
+	// These nodes start again from the genesis, with its seal key and producers.
+	hosts := r.ListHonestHosts()
+	for _, peer := range []wire.Peer{founders[1], hosts[len(hosts)-1], r.getGateway(0)} {
+		if err := r.restartWithEmptyDisk(int(peer)); err != nil {
+			return err
+		}
+	}
+	for _, peer := range []wire.Peer{founders[1], hosts[len(hosts)-1]} {
+		if err := r.waitForReadiness(ctx, r.GetName(peer), r.GetEndpoint(peer)); err != nil {
+			return err
+		}
+	}
+	return r.waitForGateway(ctx, 0)
+}
+
+// signProducerChange runs a ceremony among the producers with keysPaths. It returns the latest configuration with those
+// producers, signed by every checker.
+func (r *Run) signProducerChange(ctx context.Context, keysPaths []string) (*protocol.SignedConfiguration, error) {
+	directory, privateKeys := filepath.Join(r.Directory, "ceremony"), map[string]*keys.Private{}
+	if err := os.Mkdir(directory, 0o755); err != nil {
+		return nil, err
+	}
+	for _, path := range keysPaths {
+		private, err := keys.LoadPrivate(path)
+		if err == nil {
+			_, err = private.DeriveIdentity("localhost:1").Create(directory)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, arguments := range [][]string{{"dkg", "deal"}, {"dkg", "finish", "--keep-shares"}} {
+		for _, path := range keysPaths {
+			if _, err := RunCommand(ctx, append(arguments, "--keys", path, "--public", directory)...); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, path := range keysPaths {
+		private, err := keys.LoadPrivate(path)
+		if err != nil {
+			return nil, err
+		}
+		privateKeys[private.Name] = private
+	}
+	ceremony, err := dkg.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	result, err := ceremony.LoadResult()
+	if err != nil {
+		return nil, err
+	}
+	epoch := r.Chain.GetLatestEpoch()
+	signed := &protocol.SignedConfiguration{Configuration: *epoch.Configuration}
+	next := &signed.Configuration
+	next.Sequence, next.SealKey, next.Producers = next.Sequence+1, result.SealKey, nil
+	for index, identity := range ceremony.Producers {
+		producer := protocol.Producer{Name: identity.Name, NodeKey: identity.NodeKey, SealShareKey: result.ShareKeys[index]}
+		next.Producers = append(next.Producers, protocol.PaidProducer{Producer: producer, PayoutAddress: identity.NodeKey.Address()})
+	}
+	message := protocol.BuildConfigurationMessage(r.Chain.ID, next.Hash())
+	var indexes []int
+	var shares []*bls.Point
+	for index, producer := range next.Producers {
+		share, err := bls.ParsePoint(privateKeys[producer.Name].FindSealShare(producer.SealShareKey).Sign(message))
+		if err != nil {
+			return nil, err
+		}
+		indexes, shares = append(indexes, index), append(shares, share)
+	}
+	var checkerKeys []*bls.SecretKey
+	for _, peer := range r.ListHonestHosts() {
+		private, err := keys.LoadPrivate(r.getKeysPath(peer))
+		if err != nil {
+			return nil, err
+		}
+		checkerKeys = append(checkerKeys, private.CheckerKeys...)
+	}
+	signed.Seal, signed.Quorum.Signature = bls.CombineSignatures(indexes, shares).Bytes(), bls.SumSecretKeys(checkerKeys).Sign(message)
+	signed.Quorum.Signers = protocol.NewBitmap(int(epoch.CheckerCount))
+	for checker := range epoch.CheckerCount {
+		signed.Quorum.Signers.Set(checker)
+	}
+	return signed, nil
+}
+
+func executeReplacePool(ctx context.Context, r *Run) error {
+	reader, err := r.openClient(ctx, r.Endpoints...)
+	if err != nil {
+		return err
+	}
+	firstNumber, founders := r.Observer.GetLatestNumber(), r.ListHonestHosts()
+	var joiners []*newcomer
+	for index := range replacedHostCount {
+		joiner, err := r.startNewHost(ctx, fmt.Sprint("newcomer-", index), index == 0)
+		if err == nil {
+			err = r.runStakeCommand(ctx, nil, "operator", "bond", "--node-dir", joiner.directory, "--test-account", fmt.Sprint(operatorAccount))
+		}
+		if err != nil {
+			return err
+		}
+		joiners = append(joiners, joiner)
+	}
+	// A founder leaves in each epoch that a newcomer joins, or later.
+	if _, err := r.waitForBonds(ctx, reader, "a waiting bond", func(bonds *client.Bonds) bool { return len(bonds.Table.Bonds) > replacedHostCount }); err != nil {
+		return err
+	}
+	for _, peer := range founders {
+		if err := r.runStakeCommand(ctx, nil, "founder", "exit", "--node-dir", filepath.Dir(r.getConfigPath(peer))); err != nil {
+			return err
+		}
+	}
+	bonds, err := r.waitForBonds(ctx, reader, "a pool of the newcomers alone", func(bonds *client.Bonds) bool {
+		return bonds.Epoch.CheckerCount == replacedHostCount && !slices.ContainsFunc(joiners, func(joiner *newcomer) bool {
+			return countBonds(bonds, joiner.NodeKey.PublicKey(), (*protocol.Bond).IsInPool) == 0
+		})
+	})
+	if err != nil {
+		return err
+	}
+	r.Measure("epoch_count", float64(bonds.Epoch.Index))
+	r.AllowExit(founders...)
+	for _, peer := range founders {
+		if err := r.Network.KillNode(int(peer)); err != nil {
+			return err
+		}
+	}
+	// These nodes start again from the genesis, of whose hosts none runs.
+	if err := r.restartWithEmptyDisk(int(r.getGateway(0))); err != nil {
+		return err
+	}
+	for _, joiner := range []*newcomer{joiners[1], joiners[0]} {
+		if err := errors.Join(r.restartWithEmptyDisk(joiner.index), r.waitForNewNode(ctx, joiner), r.waitForVote(ctx, joiner.CheckerKeys[0].PublicKey().Bytes())); err != nil {
+			return err
+		}
+	}
+	r.ExpectWithin("max_gap", r.Observer.ComputeMaxGap(firstNumber), maxResumeDelay)
+	return r.waitForGateway(ctx, 0)
+}
+
+func (n *nodeSet) getKeysPath(peer wire.Peer) string {
+	return filepath.Join(filepath.Dir(n.getConfigPath(peer)), config.KeysFileName)
+}
+
+func (n *nodeSet) restartWithEmptyDisk(index int) error {
+	return errors.Join(n.Network.KillNode(index), n.removeData(index), n.Network.StartNode(index))
+}
+
+func (r *Run) waitForNewNode(ctx context.Context, joiner *newcomer) error {
+	return r.waitForReadiness(ctx, joiner.Name, client.NewEndpoint(r.getNode(joiner.index).APIURL, nil))
+}
+
+// waitForReadiness returns once the node is ready, and has every block that was final at the call.
+func (r *Run) waitForReadiness(ctx context.Context, name string, endpoint *client.Endpoint) error {
+	number, detail := r.Observer.GetLatestNumber(), ""
+	err := WaitUntil(ctx, name+" to be ready", func() bool {
+		status, err := endpoint.GetStatus(ctx)
+		if err == nil {
+			detail = status.Detail
+		}
+		return err == nil && status.Ready && status.FinalNumber >= number
+	})
+	if err != nil {
+		return fmt.Errorf("%w; its last status was %q", err, detail)
+	}
+	r.PrintProgress("%s is ready", name)
+	return nil
+}
