@@ -64,6 +64,9 @@ func loadMember(ctx context.Context, configuration *config.Config, role api.Role
 	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", configuration.KeysFile, err)
 	}
+	if index < 0 && role == api.RoleProducer && configuration.PublicAddress == "" {
+		return nil, fmt.Errorf("%s holds the keys of no producer of the genesis; one that joins later needs public_address", configuration.KeysFile)
+	}
 	member, err := newMember(file, chain)
 	if err != nil {
 		return nil, err

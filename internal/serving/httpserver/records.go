@@ -23,7 +23,11 @@ func (s *Server) readRecord(record *records.Metadata) (name string, value any, e
 		value, err = convertRecord(data, func(proof *protocol.FraudProof) any { return api.NewFraudProof(proof, record.Fraud) })
 		return api.EventFraudProof, value, err
 	case kind.IsEvidence():
-		value, err = convertRecord(data, func(evidence *protocol.Evidence) any { return api.NewEvidence(evidence) })
+		value, err = convertRecord(data, func(evidence *protocol.Evidence) any {
+			converted := api.NewEvidence(evidence)
+			converted.Checkers = s.options.Chain.ListGuiltyCheckers(evidence)
+			return converted
+		})
 		return api.EventEvidence, value, err
 	case kind == wire.KindInclusionList:
 		value, err = convertRecord(data, func(list *protocol.InclusionList) any { return api.NewInclusionList(s.options.Chain.ID, list) })

@@ -159,3 +159,21 @@ func FuzzCeremonyFiles(f *testing.F) {
 		}
 	})
 }
+
+func TestLaterCeremonyAddsAShareOnlyIfSharesAreKept(t *testing.T) {
+	// Both ceremonies have producers 0 to 3.
+	first, later := newFixture(t, 4), newFixture(t, 5)
+	first.finishAll(t)
+	firstResult, err := first.LoadResult()
+	requireSuccess(t, err)
+	_, _, err = later.Finish(first.keyPaths[0])
+	requireError(t, err, "--keep-shares")
+	later.KeepsShares = true
+	laterResult, _, err := later.Finish(first.keyPaths[0])
+	requireSuccess(t, err)
+	private, err := keys.LoadPrivate(first.keyPaths[0])
+	requireSuccess(t, err)
+	if private.FindSealShare(firstResult.ShareKeys[0]) == nil || private.FindSealShare(laterResult.ShareKeys[0]) == nil || private.FindSealShare(laterResult.ShareKeys[1]) != nil {
+		t.Error("the keys file does not hold exactly the producer's own share of each ceremony")
+	}
+}
