@@ -36,6 +36,15 @@ func TestSeedsKeepStakeUnderAttack(t *testing.T) {
 	}
 }
 
+func TestSeedsChangeTheProducers(t *testing.T) {
+	total := runSeeds(t, 0, 8, func(seed uint64) Result {
+		return Run(seed, Options{PipelineDepth: 1 + uint32(seed%2), EpochDuration: shortEpochDuration, ChangesProducers: true, HasChurn: seed%4 == 3})
+	})
+	if t.Log(total); !t.Failed() {
+		total.requireCoverage(t, producerChangeCounters)
+	}
+}
+
 // No update reaches a host until the chain has halted just below the closing limit for a while.
 func TestChainHaltsAtTheClosingLimitUntilAnUpdateIsApproved(t *testing.T) {
 	t.Parallel()

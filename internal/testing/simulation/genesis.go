@@ -63,7 +63,9 @@ func newChain(seed uint64, s *scenario, scheme *linearScheme, epochDuration time
 	}
 	spec.HostsHash = protocol.HashHosts(hosts)
 	if epochDuration > 0 {
-		return openVersion3Chain(spec, hosts, epochDuration).ReplaceSchemes(func(epoch *protocol.Epoch) protocol.Scheme { return scheme.selectKeys(listKeyIndexes(epoch)) })
+		return openVersion3Chain(spec, hosts, epochDuration).ReplaceSchemes(func(epoch *protocol.Epoch) protocol.Scheme {
+			return scheme.selectKeys(listKeyIndexes(epoch)).selectSealKeys(epoch)
+		})
 	}
 	assertSuccess(spec.Validate())
 	return protocol.NewChain(spec, hosts, scheme.selectKeys(listKeyIndexes(&protocol.Epoch{Parameters: s.Parameters})))

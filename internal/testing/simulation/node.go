@@ -196,7 +196,8 @@ func (n *node) newStateMachine(p *process, handles *handleMap, network wire.Netw
 	settings.SnapshotSyncDistance = choose(s.random, 2, settings.SnapshotSyncDistance)
 	settings.FullProposalBodies = s.drawChance(0.2)
 	return producer.New(producer.Options{
-		Chain: s.firstChain, Directory: handles.directory, Index: int(n.peer), NodeKey: getNodeKeys()[n.peer], SealKey: observedSealKey{n}, Loop: p.loop, Network: network, Overlay: handles.overlay,
+		Chain: s.firstChain, Directory: handles.directory, Index: int(n.peer), NodeKey: getNodeKeys()[n.peer], SealKey: observedSealKey{n, s.chain.GetGenesisEpoch()}, LoadSealKey: n.loadSealKey,
+		Loop: p.loop, Network: network, Overlay: handles.overlay,
 		FileSystem: n.disk.files, Database: n.disk.database, Records: p.records, Logger: s.newLogger(n.peer), Random: random, OnFatal: onFatal,
 		Settings: settings, Policy: observedPolicy{n.policy, s.observer},
 		LoadGenesisState: func() (*state.State, error) { return state.Build(0, newGenesisAccounts().ListLeaves()) },

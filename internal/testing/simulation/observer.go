@@ -60,7 +60,7 @@ type block struct {
 	hash       protocol.Hash
 	committees *protocol.Committees
 	isSealed   bool
-	// shareSigners, and precommitSigners by round, are sets of producer indexes.
+	// shareSigners, and precommitSigners by round, are sets of positions.
 	shareSigners     uint64
 	precommitSigners map[int32]uint64
 	// firstPrevoteSigners has a bit for each producer that prevoted the header in round 0.
@@ -130,8 +130,8 @@ func (b *block) getHeader() *protocol.Header { return &b.sealed.Header }
 func (o *observer) addHeader(header *protocol.Header) *block {
 	hash := header.Hash()
 	if o.blocks[hash] == nil {
-		sealed := &protocol.SealedHeader{Header: *header, Seal: o.scheme.signSeal(o.chain.BuildSealMessage(hash))}
-		o.blocks[hash] = &block{sealed: sealed, hash: hash, precommitSigners: map[int32]uint64{}}
+		b := &block{sealed: &protocol.SealedHeader{Header: *header}, hash: hash, precommitSigners: map[int32]uint64{}}
+		b.sealed.Seal, o.blocks[hash] = o.getEpoch(b).Scheme.(*linearScheme).signSeal(o.chain.BuildSealMessage(hash)), b
 	}
 	return o.blocks[hash]
 }
@@ -260,14 +260,18 @@ func (k observedKeys) Sign(message []byte, checkers []uint32) protocol.Signature
 	return encodeScalar(o.scheme.signGroups(protocol.SignerGroup{Message: message, Checkers: checkers}))
 }
 
-// observedSealKey is the seal share key of one production producer.
-type observedSealKey struct{ node *node }
+// observedSealKey is the seal share key that one production producer has in epoch.
+type observedSealKey struct {
+	node  *node
+	epoch *protocol.Epoch
+}
 
 func (k observedSealKey) Sign(message []byte) [bls.SignatureSize]byte {
 	o := k.node.simulation.observer
 	_, fields := splitMessage(message)
 	o.checkShareQuorum(k.node, o.blocks[protocol.Hash(fields)])
-	return o.scheme.signShare(int(k.node.peer), message)
+	o.countIf(k.epoch.Index > 1 && !slices.Contains(o.listProducerPositions(o.chain.GetEpoch(k.epoch.FirstNumber-1)), k.node.peer), counterProducerReturned)
+	return k.epoch.Scheme.(*linearScheme).signShare(slices.Index(o.listProducerPositions(k.epoch), k.node.peer), message)
 }
 
 // observedPolicy gives the observer the content of each block that a production producer executes.

@@ -149,6 +149,7 @@ func (o *observer) followEpochs(b *block) {
 		previous, epoch := o.directory.GetEpoch(header.Number-1), o.directory.GetEpoch(header.Number)
 		o.countIf(!o.isHealed && epoch.PoolNumber != previous.PoolNumber, counterPoolChangeUnderFaults)
 		o.countIf(previous.SumStake(epoch.IsHost) < int(previous.CheckerCount), counterHostLeft)
+		o.countIf(!o.isHealed && len(epoch.Producers) < o.ProducerCount, counterProducerLeft)
 		o.countIf(!o.isHealed, counterBoundaryUnderFaults)
 		o.countIf(len(o.epochState.Payouts) > 0, counterPayout)
 		o.countIf(o.epochState.Table.DepositCount > 0, counterCollectedDeposit)

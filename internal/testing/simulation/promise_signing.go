@@ -65,13 +65,18 @@ func (o *observer) isCorrectProducer(n *node) bool {
 
 // observeOrdering checks that a correct producer signs one value per round and step, across restarts.
 func (o *observer) observeOrdering(sender *node, batch *wire.Ordering) {
+	producers := o.listProducerPositions(o.getInstanceEpoch(batch.GetInstanceID().Height))
 	for _, message := range batch.Messages {
-		if b := o.blocks[message.HeaderHash]; b != nil && ordering.Step(message.Step) == ordering.Precommit {
-			b.precommitSigners[message.Round] |= 1 << message.Signer
-		} else if b != nil && ordering.Step(message.Step) == ordering.Prevote && message.Round == 0 {
-			b.firstPrevoteSigners |= 1 << message.Signer
+		if int(message.Signer) >= len(producers) {
+			continue
 		}
-		position := orderingPosition{signerInstance{wire.Peer(message.Signer), batch.GetInstanceID()}, message.Round, message.Step}
+		signer := producers[message.Signer]
+		if b := o.blocks[message.HeaderHash]; b != nil && ordering.Step(message.Step) == ordering.Precommit {
+			b.precommitSigners[message.Round] |= 1 << signer
+		} else if b != nil && ordering.Step(message.Step) == ordering.Prevote && message.Round == 0 {
+			b.firstPrevoteSigners |= 1 << signer
+		}
+		position := orderingPosition{signerInstance{signer, batch.GetInstanceID()}, message.Round, message.Step}
 		earlier, exists := o.orderingRecords[position]
 		if sender != nil && sender.peer == position.signer && (!exists || earlier != message.HeaderHash) {
 			o.checkAbstention(sender, batch.GetInstanceID())
@@ -106,7 +111,7 @@ func (o *observer) checkAbstention(signer *node, instanceID protocol.InstanceID)
 // isDecided reports whether signer can have a precommit quorum of b. Its own vote may be only in its log.
 func (o *observer) isDecided(signer *node, b *block) (isDecided bool) {
 	for round, signers := range b.precommitSigners {
-		if bits.OnesCount64(signers|1<<signer.peer) >= o.chain.GetGenesisEpoch().ProducerQuorum() {
+		if bits.OnesCount64(signers|1<<signer.peer) >= o.getEpoch(b).ProducerQuorum() {
 			isDecided, b.isFromLaterRound = true, b.isFromLaterRound || round > 0
 		}
 	}
@@ -115,7 +120,7 @@ func (o *observer) isDecided(signer *node, b *block) (isDecided bool) {
 
 // checkShareQuorum checks that a share is computed only after a decision or a prevote quorum of round 0.
 func (o *observer) checkShareQuorum(signer *node, b *block) {
-	if !o.isDecided(signer, b) && bits.OnesCount64(b.firstPrevoteSigners|1<<signer.peer) < o.chain.GetGenesisEpoch().ProducerQuorum() {
+	if !o.isDecided(signer, b) && bits.OnesCount64(b.firstPrevoteSigners|1<<signer.peer) < o.getEpoch(b).ProducerQuorum() {
 		o.reportViolation(PromiseSingleSeal, "%s signs a seal share of %s at height %d before a quorum precommitted it, or prevoted it in round 0", signer.name, b.hash, b.getHeader().Height)
 	}
 	o.countIf(b.isFromLaterRound, counterLaterRound)
@@ -133,7 +138,7 @@ func (o *observer) hasLoggedLock(producer *node, b *block) bool {
 		precommits := slices.DeleteFunc(record.Messages, func(message wire.OrderingMessage) bool {
 			return ordering.Step(message.Step) != ordering.Precommit || message.HeaderHash != b.hash
 		})
-		return len(precommits) >= o.chain.GetGenesisEpoch().ProducerQuorum() || len(precommits) == 1 && precommits[0].Round == 0
+		return len(precommits) >= o.getEpoch(b).ProducerQuorum() || len(precommits) == 1 && precommits[0].Round == 0
 	})
 }
 
@@ -151,12 +156,12 @@ func (o *observer) observeSealShare(signer *node, b *block) {
 		o.orderingRecords[position] = b.hash
 	}
 	b.shareSigners |= 1 << signer.peer
-	for producer, isDishonest := range o.IsProducerDishonest {
-		if isDishonest {
+	for _, producer := range o.listProducerPositions(o.getEpoch(b)) {
+		if o.IsProducerDishonest[producer] {
 			b.shareSigners |= 1 << producer
 		}
 	}
-	if bits.OnesCount64(b.shareSigners) >= o.chain.GetGenesisEpoch().ProducerQuorum() {
+	if bits.OnesCount64(b.shareSigners) >= o.getEpoch(b).ProducerQuorum() {
 		o.markSealed(b)
 	}
 }

@@ -6,6 +6,7 @@
 //	scripts.go                             runs that reach rare states on purpose
 //	overlay.go                             leaves, routers and dishonest uplinks
 //	workload.go, churn.go                  clients, and hosts that join and leave
+//	producer_changes.go                    configurations that replace the producers
 //	dishonest_*.go, adversary*.go          dishonest hosts and producers
 //	observer.go, assemble.go, ledger.go    every honest signature, what can be built from them, and a naive ledger
 //	promise_*.go                           one checker per promise
@@ -84,6 +85,7 @@ type simulation struct {
 	trace             io.Writer
 	result            Result
 	isHealed          bool
+	changesProducers  bool
 	// handleRandom orders the handles of each process. If it is nil, they are the genesis positions.
 	handleRandom *rand.Rand
 	// sessionRandom draws the first sequence of each start. After a lost disk, its order with a peer's cursor decides a proof listing.
@@ -129,6 +131,8 @@ type Options struct {
 	HasLeaves bool
 	// HasChurn makes hosts join and leave. It needs an EpochDuration of at most 10 s.
 	HasChurn bool
+	// ChangesProducers gives each epoch other producers and another seal key, unless one adversary plays them all. It needs the same.
+	ChangesProducers bool
 	// attacksStake adds the phase of stakeAttacks. It needs HasChurn.
 	attacksStake bool
 	// hasGenesisHandles gives every process the genesis positions as handles.
@@ -197,6 +201,7 @@ func (s *simulation) start(seed uint64, options Options) {
 			s.FaultDuration += options.EpochDuration
 		}
 		s.prepareShortEpochs(options.EpochDuration)
+		s.changesProducers = options.ChangesProducers && !s.hasAdversary()
 	}
 	if s.script != nil {
 		s.script.prepareScenario(s.scenario)

@@ -31,6 +31,7 @@ var (
 	depthFlag           = flag.Uint("pipeline-depth", 2, "the chain's pipeline_depth; 0 selects protocol version 1")
 	epochDurationFlag   = flag.Duration("epoch-duration", 0, "run protocol version 3 with epochs of this length")
 	leavesFlag          = flag.Bool("leaves", false, "make most hosts leaves")
+	producerChangesFlag = flag.Bool("producer-changes", false, "change the producers in each epoch; needs a short -epoch-duration")
 	churnFlag           = flag.Bool("churn", false, "make hosts join and leave; needs a short -epoch-duration")
 	blockIntervalFlag   = flag.Duration("block-interval", 0, "the block interval of every seed (default: each seed draws one)")
 )
@@ -40,7 +41,7 @@ func runSeed(seed uint64, hasLeaves bool, trace io.Writer) Result {
 }
 
 func runScript(seed uint64, script *script, hasLeaves bool, trace io.Writer) Result {
-	return Run(seed, Options{Trace: trace, BlockInterval: *blockIntervalFlag, PipelineDepth: uint32(*depthFlag), EpochDuration: *epochDurationFlag, HasLeaves: hasLeaves, HasChurn: *churnFlag, script: script})
+	return Run(seed, Options{Trace: trace, BlockInterval: *blockIntervalFlag, PipelineDepth: uint32(*depthFlag), EpochDuration: *epochDurationFlag, HasLeaves: hasLeaves, HasChurn: *churnFlag, ChangesProducers: *producerChangesFlag, script: script})
 }
 
 func TestMain(m *testing.M) {

@@ -40,6 +40,9 @@ func startWorkload(s *simulation) *workload {
 	if s.repeat(readGap, w.readNodes); s.JoinerCount > 0 {
 		w.startChurn()
 	}
+	if s.changesProducers {
+		w.startProducerChanges()
+	}
 	return w
 }
 
