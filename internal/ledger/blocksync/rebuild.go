@@ -15,11 +15,13 @@ import (
 // rebuild is one block that is being collected. Only its buckets with transfers are needed, because they determine
 // the descriptors of the others.
 type rebuild struct {
+	// number is 0 for a block that is not final.
 	number uint64
 	// certificate is nil until it is verified, and for a block that is not final.
 	certificate *protocol.Certificate
 	header      protocol.Header
 	hash        protocol.Hash
+	epoch       *protocol.Epoch
 	committees  *protocol.Committees
 	// buckets holds the bucketCount verified ones, with transferCount transfers.
 	buckets                    []*rebuiltBucket
@@ -46,7 +48,7 @@ func (r *rebuild) setCertificate(chain *protocol.Chain, certificate *protocol.Ce
 
 func (r *rebuild) setHeader(chain *protocol.Chain, sealed *protocol.SealedHeader) {
 	epoch := chain.GetEpoch(sealed.Header.Number)
-	r.header, r.hash, r.committees = sealed.Header, sealed.Header.Hash(), epoch.NewCommittees(sealed.Seed())
+	r.header, r.hash, r.epoch, r.committees = sealed.Header, sealed.Header.Hash(), epoch, epoch.NewCommittees(sealed.Seed())
 	r.buckets, r.isVerifying = make([]*rebuiltBucket, epoch.BucketCount), make([]bool, epoch.BucketCount)
 	r.addBuckets()
 }

@@ -2,9 +2,15 @@ package blocksync
 
 import (
 	"bytes"
+	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -51,4 +57,27 @@ func FuzzStoredBucket(f *testing.F) {
 			}
 		}
 	})
+}
+
+// recipientRecorder is a network that keeps the recipients of all messages.
+type recipientRecorder struct{ recipients []wire.Peer }
+
+func (r *recipientRecorder) Send(_ wire.Message, peers ...wire.Peer) {
+	r.recipients = append(r.recipients, peers...)
+}
+func (r *recipientRecorder) IsConnected(wire.Peer) bool { return true }
+
+func TestSealedBlockIsRequestedFromThePoolOfItsOwnEpoch(t *testing.T) {
+	options := testchain.NewOptions()
+	options.EpochDuration = time.Hour
+	changes, recorder := testchain.NewPoolChanges(options), &recipientRecorder{}
+	epoch := changes.AddEpoch(changes.CopyBonds()[:options.CheckerCount/2])
+	node := environment.New(looptest.NewScheduler(1).NewLoop(), environment.Options{
+		Chain: changes.Live, Network: recorder, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
+	})
+	(&Rebuilder{Environment: node}).collectSealedBlock(&protocol.SealedHeader{Header: protocol.Header{Number: epoch.FirstNumber, TransactionCount: 1}}, nil)
+	pool := node.Directory.GetLatestEpoch()
+	if len(recorder.recipients) == 0 || slices.ContainsFunc(recorder.recipients, func(peer wire.Peer) bool { return !pool.IsHost(peer) }) {
+		t.Errorf("the requests went to %v, expected some of %v", recorder.recipients, pool.HostPeers)
+	}
 }

@@ -126,7 +126,7 @@ func (b *Rebuilder) requestBuckets(r *rebuild) {
 	}
 	askedCounts, remainingCount := make([]int, len(r.buckets)), askedHostCount*(len(r.buckets)-r.bucketCount)
 	clear(r.isVerifying)
-	epoch := b.Directory.GetEpoch(r.number)
+	epoch := b.Directory.GetEpoch(r.epoch.FirstNumber)
 	if !epoch.HasKnownHosts() {
 		b.requestBucketsFromAnyHosts(r)
 		return
@@ -159,7 +159,7 @@ func (b *Rebuilder) requestBucketsFromAnyHosts(r *rebuild) {
 		}
 	}
 	// That many hosts are expected to hold askedHostCount copies of each bucket.
-	hostCount := askedHostCount * (1 + len(r.buckets)*len(b.Hosts)/int(b.Chain.GetEpoch(r.number).CheckerCount))
+	hostCount := askedHostCount * (1 + len(r.buckets)*len(b.Hosts)/int(r.epoch.CheckerCount))
 	b.Network.Send(request, wire.SamplePeers(b.IsReachable, b.Random, b.Hosts, hostCount)...)
 }
 
@@ -170,7 +170,7 @@ func (b *Rebuilder) handleBuckets(sender wire.Peer, message *wire.StoredBuckets)
 		}
 		var received []*rebuiltBucket
 		for _, data := range message.Buckets {
-			if data.Bucket < b.Chain.GetEpoch(r.number).BucketCount && r.buckets[data.Bucket] == nil && !r.isVerifying[data.Bucket] {
+			if data.Bucket < r.epoch.BucketCount && r.buckets[data.Bucket] == nil && !r.isVerifying[data.Bucket] {
 				r.isVerifying[data.Bucket], received = true, append(received, &rebuiltBucket{BucketData: data})
 			}
 		}

@@ -72,6 +72,7 @@ func (s *simulation) scheduleRestart(n *node) {
 func (s *simulation) heal() {
 	s.writeTrace("healing")
 	s.isHealed, s.linkRules, s.crashTrigger = true, nil, nil
+	s.healedEpoch = s.chain.GetLatestEpoch().Index
 	s.network.Heal()
 	for _, n := range s.nodes {
 		if n.isDiskFailing {

@@ -86,6 +86,8 @@ type simulation struct {
 	result            Result
 	isHealed          bool
 	changesProducers  bool
+	// healedEpoch is the index of the latest epoch at healing.
+	healedEpoch uint64
 	// handleRandom orders the handles of each process. If it is nil, they are the genesis positions.
 	handleRandom *rand.Rand
 	// sessionRandom draws the first sequence of each start. After a lost disk, its order with a peer's cursor decides a proof listing.
