@@ -49,8 +49,8 @@ func (c *Chain) GetUnit() Unit {
 	if configuration := c.GetLatestEpoch().Configuration; configuration != nil {
 		return configuration.Unit
 	}
-	if c.Spec.Epochs != nil {
-		return c.Spec.Epochs.Unit
+	if c.Epochs != nil {
+		return c.Epochs.Unit
 	}
 	return Unit{}
 }
