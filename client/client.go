@@ -22,9 +22,9 @@ type Config struct {
 	// Predecessors are geneses of earlier chains that Store lacks: those between its chain and the pinned one, and
 	// those whose receipts are to be verified. Each is checked against the hash that its successor names.
 	Predecessors []*protocol.LightGenesis
-	// PredecessorEpochs maps the ID of an earlier chain to its encoded epoch proofs, in order. A store that has missed
-	// that chain's last epochs needs them, since no endpoint of a successor serves them. Each is verified and stored.
-	PredecessorEpochs map[protocol.Hash][][]byte
+	// EpochProofs maps a chain's ID to its encoded epoch proofs, in order. Each is verified and stored. A client without
+	// endpoints needs them, and so does a store that has missed a predecessor's last epochs, which no successor serves.
+	EpochProofs map[protocol.Hash][][]byte
 	// Endpoints are API URLs of producers and checker hosts. Without hosts a censored transfer cannot be listed.
 	// Without any endpoint the client only verifies receipts.
 	Endpoints []string
@@ -102,8 +102,10 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	if err := c.openGenesis(ctx); err != nil {
 		return nil, err
 	}
-	epochs := newEpochSet(c.chain, config.Store)
-	epochs.loadStored()
+	epochs, err := c.loadEpochs(c.chain)
+	if err != nil {
+		return nil, err
+	}
 	c.chain = epochs.chain
 	c.config.HaltTimeout = cmp.Or(config.HaltTimeout, 5*time.Second+5*c.chain.GetLatestEpoch().BlockInterval())
 	c.answerTimer, c.receiptTimer = NewHedgeTimers(c.chain, config.HedgeDelay)

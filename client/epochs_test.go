@@ -161,7 +161,7 @@ func TestStoreThatMissedEpochsMovesToASuccessorWithPredecessorEpochs(t *testing.
 	f.requireSuccess(err)
 	openSuccessor := func(proofs ...[]byte) (*client.Client, error) {
 		return client.Open(t.Context(), client.Config{
-			GenesisHash: successor.Chain.ID, Genesis: successor.Genesis.Light(), Store: store, PredecessorEpochs: map[protocol.Hash][][]byte{f.Chain.ID: proofs},
+			GenesisHash: successor.Chain.ID, Genesis: successor.Genesis.Light(), Store: store, EpochProofs: map[protocol.Hash][][]byte{f.Chain.ID: proofs},
 		})
 	}
 	if _, err := openSuccessor(); !errors.Is(err, protocol.ErrUnknownEpoch) {
@@ -169,8 +169,8 @@ func TestStoreThatMissedEpochsMovesToASuccessorWithPredecessorEpochs(t *testing.
 	}
 	forged := *f.Proofs[3]
 	forged.Certificate.Signature = f.Proofs[2].Certificate.Signature
-	if _, err := openSuccessor(protocol.Encode(f.Proofs[2]), protocol.Encode(&forged)); !errors.Is(err, protocol.ErrInvalid) || !strings.Contains(err.Error(), "PredecessorEpochs") {
-		t.Fatalf("Open with a forged proof gives %v, expected ErrInvalid for PredecessorEpochs", err)
+	if _, err := openSuccessor(protocol.Encode(f.Proofs[2]), protocol.Encode(&forged)); !errors.Is(err, protocol.ErrInvalid) || !strings.Contains(err.Error(), "EpochProofs") {
+		t.Fatalf("Open with a forged proof gives %v, expected ErrInvalid for EpochProofs", err)
 	}
 	_, err = openSuccessor(protocol.Encode(f.Proofs[1]), protocol.Encode(f.Proofs[2]), protocol.Encode(f.Proofs[3]))
 	f.requireSuccess(err)

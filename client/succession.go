@@ -74,20 +74,28 @@ func (c *Client) findReceiptChain(header *protocol.Header) (*protocol.Chain, err
 }
 
 // loadPredecessor caches a genesis from Config.Predecessors, so that later processes need not supply it.
-// The chain has the epochs of the store and of Config.PredecessorEpochs.
 func (c *Client) loadPredecessor(id protocol.Hash) (*protocol.LightGenesis, *protocol.Chain, error) {
 	genesis, chain, err := c.loadPredecessorGenesis(id)
 	if err != nil {
 		return nil, nil, err
 	}
-	epochs := newEpochSet(chain, c.config.Store)
-	epochs.loadStored()
-	for index, proof := range c.config.PredecessorEpochs[id] {
-		if err := epochs.addProof(proof); err != nil {
-			return nil, nil, fmt.Errorf("proof %d of chain %s in Config.PredecessorEpochs: %w", index, id, err)
-		}
+	epochs, err := c.loadEpochs(chain)
+	if err != nil {
+		return nil, nil, err
 	}
 	return genesis, epochs.chain.GetSnapshot(), nil
+}
+
+// loadEpochs extends chain with the epochs of the store and of Config.EpochProofs.
+func (c *Client) loadEpochs(chain *protocol.Chain) (*epochSet, error) {
+	epochs := newEpochSet(chain, c.config.Store)
+	epochs.loadStored()
+	for index, proof := range c.config.EpochProofs[chain.ID] {
+		if err := epochs.addProof(proof); err != nil {
+			return nil, fmt.Errorf("proof %d of chain %s in Config.EpochProofs: %w", index, chain.ID, err)
+		}
+	}
+	return epochs, nil
 }
 
 func (c *Client) loadPredecessorGenesis(id protocol.Hash) (*protocol.LightGenesis, *protocol.Chain, error) {

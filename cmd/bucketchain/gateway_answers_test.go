@@ -21,7 +21,7 @@ import (
 
 func TestGatewaysThatListEachOtherGiveTheProducersAnswersAndAnExportThatAddsUp(t *testing.T) {
 	directory := t.TempDir()
-	_, manifest := startDevnet(t, directory, slices.Concat(smallSizeFlags, strings.Fields("--producers 1 --hosts 1"))...)
+	_, manifest := startDevnet(t, directory, slices.Concat(smallSizeFlags, strings.Fields("--version-2 --producers 1 --hosts 1"))...)
 	_, chain, err := genesis.Load(manifest.Genesis)
 	requireSuccess(t, err)
 	firstPort := reserveConsecutivePorts(t, 2)

@@ -15,10 +15,11 @@ import (
 )
 
 func TestGatewayBehindAGatewayPaysRestartsAndExportsAnOldState(t *testing.T) {
-	for _, depth := range []string{"1", "2"} {
-		t.Run("depth "+depth, func(t *testing.T) {
+	// Before version 3, fees leave the supply.
+	for flag, burnedTotal := range map[string]uint64{"--pipeline-depth=1": 0, "--pipeline-depth=2": 0, "--version-2": 3} {
+		t.Run(flag, func(t *testing.T) {
 			directory := t.TempDir()
-			_, manifest := startDevnet(t, directory, slices.Concat(smallSizeFlags, []string{"--gateways", "1", "--block-interval", "50ms", "--pipeline-depth", depth})...)
+			_, manifest := startDevnet(t, directory, slices.Concat(smallSizeFlags, []string{"--gateways", "1", "--block-interval", "50ms", flag})...)
 			_, chain, err := genesis.Load(manifest.Genesis)
 			requireSuccess(t, err)
 			upstream, address := manifest.Nodes[len(manifest.Nodes)-1], devnet.FormatLoopbackAddress(reserveConsecutivePorts(t, 1))
@@ -58,7 +59,7 @@ func TestGatewayBehindAGatewayPaysRestartsAndExportsAnOldState(t *testing.T) {
 				path := filepath.Join(t.TempDir(), "transfers.csv")
 				runJSON(t, &result, "gateway", "export", "--data-dir", dataDirectory, "--number", fmt.Sprint(first.Number), "--dir", t.TempDir(), "--transfers", path)
 				rows := readFile(t, path)
-				if result.Number != first.Number || result.TotalBalance != chain.TotalSupply-3 || result.TransferCount != 2 || !strings.Contains(rows, first.ID.String()) || strings.Contains(rows, ",=") {
+				if result.Number != first.Number || result.TotalBalance != chain.TotalSupply-burnedTotal || result.TransferCount != 2 || !strings.Contains(rows, first.ID.String()) || strings.Contains(rows, ",=") {
 					t.Errorf("the export is %+v with the rows %q, expected the state and the escaped transfers up to number %d", result, rows, first.Number)
 				}
 				requireRefusal(t, "not final", "gateway", "export", "--data-dir", dataDirectory, "--number", "1000000", "--dir", t.TempDir())

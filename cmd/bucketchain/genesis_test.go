@@ -55,7 +55,7 @@ func TestGenesisCreateRefusesUnsafeNetworks(t *testing.T) {
 	requireRefusal(t, "new keys need a new directory", "keys", "new", "--name", "p", "--dir", "p", "--address", "127.0.0.1:7400", "--role", "producer")
 	requireSuccess(t, os.WriteFile("accounts.csv", []byte("address,balance\n"+strings.Repeat("ab", 32)+",5\n"), 0o600))
 	create := func(flags ...string) []string {
-		return append([]string{"genesis", "create", "--name", "n", "--public", "public", "--dir", "network"}, flags...)
+		return append([]string{"genesis", "create", "--name", "n", "--public", "public", "--dir", "network", "--bond-amount", "1000"}, flags...)
 	}
 	requireRefusal(t, `confirmation of producer "p"`, create("--accounts", "accounts.csv")...)
 	runBinary(t, "dkg", "deal", "--keys", "p/keys.json", "--public", "public")

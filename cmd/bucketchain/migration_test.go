@@ -63,7 +63,7 @@ func killUntilComplete(t *testing.T, arguments ...string) {
 func TestOperatorsMigrateARunningChain(t *testing.T) {
 	t.Chdir(t.TempDir())
 	getConfig := func(name string) string { return filepath.Join("network", name, "config.toml") }
-	process, manifest := startDevnet(t, "network", "--producers", "1", "--hosts", "4", "--gateways", "1", "--checkers", "40", "--buckets", "2", "--block-interval", "50ms", "--min-fee", "3")
+	process, manifest := startDevnet(t, "network", "--version-2", "--producers", "1", "--hosts", "4", "--gateways", "1", "--checkers", "40", "--buckets", "2", "--block-interval", "50ms", "--min-fee", "3")
 	runBinary(t, "wallet", "send", "--dir", "network", "--test-account", "0", "--to-test-account", "1", "--amount", "5", "--receipt", "old-receipt.bin")
 	sign := func(name, bondAmount string) {
 		runBinary(t, "migrate", "sign", "--config", getConfig(name), "--bond-amount", bondAmount, "--dir", "signed")

@@ -19,6 +19,7 @@ func init() {
 		KeepsLoadOutcomes: true, Execute: executeMigration,
 		EditDefaults: func(settings *Settings) {
 			settings.Size.ProducerCount, settings.Size.HostCount, settings.Size.CheckerCount, settings.Size.BucketCount = 4, 4, 400, 2
+			settings.Size.IsVersion2 = true
 			settings.Size.MinFee, settings.GatewayCount, settings.Load.Rate, settings.Load.Timeout = 1, 1, 200, 30*time.Second
 		},
 		Evaluate: func(r *Run, result *Result) {

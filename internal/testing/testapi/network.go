@@ -64,10 +64,11 @@ func Start(t testing.TB, chain *testchain.Network) *Network {
 	}
 	var producer sync.WaitGroup
 	t.Cleanup(producer.Wait)
+	ctx := t.Context() // A fuzz target may be running when the goroutine starts.
 	producer.Go(func() {
 		for {
 			select {
-			case <-t.Context().Done():
+			case <-ctx.Done():
 				return
 			case <-time.After(chain.Chain.GetGenesisEpoch().BlockInterval()):
 			}

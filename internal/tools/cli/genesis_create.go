@@ -50,8 +50,8 @@ func (b *genesisBuilder) writeGenesis(loadAccounts func() (*genesis.Accounts, er
 		return err
 	}
 	for _, name := range []string{"producer-share", "min-committee-size", "payout-addresses"} {
-		if b.output.command.Flags().Changed(name) && !b.inputs.Epochs.IsVersion3() {
-			return fmt.Errorf("--%s needs protocol version 3; pass --bond-amount too", name)
+		if b.output.command.Flags().Changed(name) && !b.inputs.IsVersion3() {
+			return fmt.Errorf("--%s needs protocol version 3; omit --pipeline-depth 0", name)
 		}
 	}
 	if b.inputs.Members, err = genesis.LoadMembers(b.publicDirectory); err != nil {

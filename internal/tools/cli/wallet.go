@@ -113,7 +113,7 @@ func (f *walletNetworkFlags) buildConfig(isOffline bool) (config client.Config, 
 		}
 		config.Predecessors = append(config.Predecessors, loaded.Light())
 	}
-	config.PredecessorEpochs, err = loadPredecessorEpochs(genesisPath, f.handoverPaths)
+	config.EpochProofs, err = loadPredecessorEpochs(genesisPath, f.handoverPaths)
 	return config, err
 }
 

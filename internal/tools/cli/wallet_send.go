@@ -54,7 +54,7 @@ type payerFlags struct {
 func addPayerFlags(command *cobra.Command) *payerFlags {
 	f := &payerFlags{network: addWalletNetworkFlags(command), key: addAccountFlags(command)}
 	f.key.addPassphraseFlag(command)
-	command.Flags().Var(&f.fee, "fee", "the fee to burn (default: the going fee, which is min_fee, or under congestion up to 10 times that, or 10 if that is 0)")
+	command.Flags().Var(&f.fee, "fee", "the fee (default: the going fee, which is min_fee, or under congestion up to 10 times that, or 10 if that is 0)")
 	command.Flags().BoolVar(&f.request.AllowHighFee, "allow-high-fee", false, "pay a fee above 10 times min_fee, and above 10, even if it reaches the amount or overdraws the account")
 	f.addHistoryFlags(command)
 	command.Flags().BoolVar(&f.request.AllowRetry, "allow-retry", false, "sign a new transfer for an ID whose transfer is failed, expired or replaced, unless another wallet has paid the ID; overrides --new-id")

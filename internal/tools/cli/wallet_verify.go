@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -64,6 +65,9 @@ func (f *walletNetworkFlags) verifyReceiptFile(ctx context.Context, content []by
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := f.addFirstEpochProof(&config, encoded); err != nil {
+		return nil, nil, err
+	}
 	lightClient, err := f.openStore(ctx, config)
 	// A state that has moved to a successor knows which blocks of the pinned chain that successor kept.
 	moved, hasMoved := errors.AsType[*client.StoreChainError](err)
@@ -91,6 +95,22 @@ func (f *walletNetworkFlags) verifyReceiptFile(ctx context.Context, content []by
 	}
 	chain, err := lightClient.LoadChain(chainID)
 	return chain, receipt, err
+}
+
+// addFirstEpochProof lets a receipt of epoch 1 verify offline: the genesis file has that epoch's record, and the receipt's certificate proves it.
+func (f *walletNetworkFlags) addFirstEpochProof(config *client.Config, encodedReceipt []byte) error {
+	var receipt protocol.Receipt
+	if f.locateGenesis() == "" || protocol.Decode(encodedReceipt, &receipt) != nil {
+		return nil
+	}
+	_, chain, err := genesis.Load(f.locateGenesis())
+	if err != nil {
+		return err
+	}
+	if first := chain.GetFirstEpochState(); first != nil && first.Record.Hash() == receipt.Certificate.Header.RegistryHash {
+		config.EpochProofs[chain.ID] = [][]byte{protocol.Encode(&protocol.EpochProof{Certificate: receipt.Certificate, Record: first.Record})}
+	}
+	return nil
 }
 
 // checkReceipt compares the result, and each field whose flag was given.

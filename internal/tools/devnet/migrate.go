@@ -53,7 +53,7 @@ func (n *Network) StartNodes(ctx context.Context) error { return n.startNodes(ct
 // migrateIfDue does every operator's part of a migration that epochs asks for, or that was interrupted. No node is running.
 func (n *Network) migrateIfDue(ctx context.Context, epochs genesis.EpochOptions) error {
 	if _, err := os.Stat(n.getMigrationPath()); errors.Is(err, fs.ErrNotExist) {
-		if !epochs.IsVersion3() || n.Chain.GetFirstEpochState() != nil {
+		if !epochs.IsSet() || n.Chain.GetFirstEpochState() != nil {
 			return nil
 		}
 		if err := n.signConsents(epochs); err != nil {

@@ -26,6 +26,7 @@ func AddSizeFlags(flags *pflag.FlagSet, size *genesis.Size) {
 	flags.Uint64Var(&size.AccountCount, "accounts", size.AccountCount, "derived accounts, each with a balance of 1000000000")
 	genesis.AddParameterFlags(flags, &size.Parameters)
 	genesis.AddEpochFlags(flags, &size.Epochs)
+	flags.BoolVar(&size.IsVersion2, "version-2", size.IsVersion2, "create a chain of protocol version 2, to rehearse a migration")
 }
 
 // checkSizeFlags returns an error for each size flag that was given with a value other than that of chain.
@@ -35,7 +36,7 @@ func checkSizeFlags(given *pflag.FlagSet, chain *protocol.Chain) error {
 	size := genesis.GetSize(chain)
 	AddSizeFlags(existing, &size)
 	migrating := pflag.NewFlagSet("migrating", pflag.ContinueOnError)
-	if !size.Epochs.IsVersion3() {
+	if !size.Epochs.IsSet() {
 		genesis.AddEpochFlags(migrating, &genesis.EpochOptions{})
 	}
 	var conflicts []error

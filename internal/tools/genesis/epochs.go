@@ -16,15 +16,20 @@ import (
 // DefaultTestBondAmount is a thousandth of a derived account's balance. Other networks have no default.
 const DefaultTestBondAmount = 1_000_000
 
-// EpochOptions selects protocol version 3 unless it is zero. A zero field takes its default.
+// EpochOptions holds choices of protocol version 3. A zero field takes its default.
 type EpochOptions struct {
 	Duration                    time.Duration
 	UnbondingEpochs, BondAmount uint64
 	Unit                        protocol.Unit
 }
 
-// IsVersion3 reports whether any option is set.
-func (o EpochOptions) IsVersion3() bool { return o != EpochOptions{} }
+// IsSet reports whether any option is set.
+func (o EpochOptions) IsSet() bool { return o != EpochOptions{} }
+
+// selectsVersion3 reports whether a new chain has version 3. Only tests of a migration need an earlier one.
+func (o EpochOptions) selectsVersion3(parameters *protocol.Parameters, isVersion2 bool) bool {
+	return o.IsSet() || parameters.PipelineDepth > 0 && !isVersion2
+}
 
 // GetEpochOptions returns the options of the chain's epoch 1, which are zero without one.
 func GetEpochOptions(chain *protocol.Chain) EpochOptions {
@@ -36,13 +41,13 @@ func GetEpochOptions(chain *protocol.Chain) EpochOptions {
 	return EpochOptions{time.Duration(configuration.EpochDurationMS) * time.Millisecond, configuration.UnbondingEpochs, configuration.BondAmount, configuration.Unit}
 }
 
-// AddEpochFlags defines the flags of options. Each selects protocol version 3.
+// AddEpochFlags defines the flags of options.
 func AddEpochFlags(flags *pflag.FlagSet, options *EpochOptions) {
-	flags.Var((*epochDurationFlag)(&options.Duration), "epoch-duration", "run protocol version 3 with epochs of this length (24h if only another flag selects that version)")
-	flags.Var((*positiveFlag)(&options.UnbondingEpochs), "unbonding-epochs", "protocol version 3: epochs until a stake is repaid after its exit (28 if omitted)")
-	flags.Var((*positiveFlag)(&options.BondAmount), "bond-amount", fmt.Sprintf("protocol version 3: the stake of one checker (%d on a test network if omitted)", DefaultTestBondAmount))
-	flags.StringVar(&options.Unit.Name, "unit", "", "protocol version 3: the `name` that wallets show after an amount, such as INR")
-	flags.Uint8Var(&options.Unit.Decimals, "unit-decimals", 0, "protocol version 3: the decimal places of --unit, such as 2 if the smallest unit is a hundredth of it")
+	flags.Var((*epochDurationFlag)(&options.Duration), "epoch-duration", "the least length of an epoch (24h if omitted)")
+	flags.Var((*positiveFlag)(&options.UnbondingEpochs), "unbonding-epochs", "epochs until a stake is repaid after its exit (28 if omitted)")
+	flags.Var((*positiveFlag)(&options.BondAmount), "bond-amount", fmt.Sprintf("the stake of one checker (%d on a test network if omitted)", DefaultTestBondAmount))
+	flags.StringVar(&options.Unit.Name, "unit", "", "the `name` that wallets show after an amount, such as INR")
+	flags.Uint8Var(&options.Unit.Decimals, "unit-decimals", 0, "the decimal places of --unit, such as 2 if the smallest unit is a hundredth of it")
 }
 
 // RewardOptions holds the remaining choices of configuration 0. The zero value selects the defaults.
@@ -55,9 +60,9 @@ type RewardOptions struct {
 
 // AddRewardFlags defines the flags of options.
 func AddRewardFlags(flags *pflag.FlagSet, options *RewardOptions) {
-	options.ProducerShare = flags.Uint64("producer-share", protocol.NewDefaultEpochSettings().ProducerShare, "protocol version 3: the producers' part of the fees, of 10000")
-	flags.Var((*positiveFlag)(&options.MinCommitteeSize), "min-committee-size", "protocol version 3: a smaller pool gets fewer buckets (3/4 of the committee size if omitted)")
-	flags.StringToStringVar(&options.PayoutAddresses, "payout-addresses", nil, "protocol version 3: NAME=ADDRESS of each producer's rewards, separated by commas (its node key's account if omitted)")
+	options.ProducerShare = flags.Uint64("producer-share", protocol.NewDefaultEpochSettings().ProducerShare, "the producers' part of the fees, of 10000")
+	flags.Var((*positiveFlag)(&options.MinCommitteeSize), "min-committee-size", "a smaller pool gets fewer buckets (3/4 of the committee size if omitted)")
+	flags.StringToStringVar(&options.PayoutAddresses, "payout-addresses", nil, "NAME=ADDRESS of each producer's rewards, separated by commas (its node key's account if omitted)")
 }
 
 // NewEpochSettings returns valid settings for the producers and parameters of spec.
@@ -69,7 +74,7 @@ func NewEpochSettings(spec *protocol.Spec, epochs EpochOptions, rewards RewardOp
 	settings.ProducerShare = *cmp.Or(rewards.ProducerShare, &settings.ProducerShare)
 	settings.MinCommitteeSize = cmp.Or(rewards.MinCommitteeSize, spec.GetDefaultMinCommitteeSize())
 	if settings.BondAmount = cmp.Or(epochs.BondAmount, DefaultTestBondAmount); epochs.BondAmount == 0 && !spec.IsTestNetwork {
-		return nil, errors.New("protocol version 3 needs --bond-amount, which has a default only on a test network")
+		return nil, errors.New("--bond-amount, the stake of one checker, is required; it has a default only on a test network")
 	}
 	for _, producer := range spec.Producers {
 		settings.PayoutAddresses = append(settings.PayoutAddresses, producer.NodeKey.Address())

@@ -30,11 +30,16 @@ type Inputs struct {
 	Accounts   *Accounts
 	// Predecessor is the certificate of the block whose state Accounts holds. It is nil for a first genesis.
 	Predecessor *protocol.Certificate
-	Epochs      EpochOptions
+	// IsVersion2 selects that version, unless Epochs is set. A pipeline depth of 0 selects version 1 likewise.
+	IsVersion2 bool
+	Epochs     EpochOptions
 	// Rewards and InheritedBonds apply only to version 3.
 	Rewards        RewardOptions
 	InheritedBonds *protocol.BondTable
 }
+
+// IsVersion3 reports whether the genesis gets that version.
+func (i *Inputs) IsVersion3() bool { return i.Epochs.selectsVersion3(&i.Parameters, i.IsVersion2) }
 
 // Assemble returns the genesis of inputs. It omits the slow checks of Verify, which keys from other people need.
 func Assemble(inputs Inputs) (*protocol.Genesis, error) {
@@ -50,7 +55,7 @@ func Assemble(inputs Inputs) (*protocol.Genesis, error) {
 		genesis.Spec.Predecessor = protocol.Predecessor{ChainID: header.ChainID, Number: header.Number, HeaderHash: header.Hash()}
 		genesis.PredecessorCertificate = protocol.Encode(certificate)
 	}
-	if inputs.Epochs.IsVersion3() {
+	if inputs.IsVersion3() {
 		settings, err := NewEpochSettings(&genesis.Spec, inputs.Epochs, inputs.Rewards)
 		if err != nil {
 			return nil, err

@@ -19,7 +19,9 @@ type Size struct {
 	LeafHostCount int
 	AccountCount  uint64
 	protocol.Parameters
-	Epochs EpochOptions
+	// IsVersion2 is as in Inputs.
+	IsVersion2 bool
+	Epochs     EpochOptions
 }
 
 // A genesis has no addresses, so the names of a test network mark its leaves and its pinned host.
@@ -34,6 +36,7 @@ func IsLeafName(name string) bool { return strings.HasPrefix(name, leafNamePrefi
 // GetSize returns the size with which GenerateTestNetwork generated chain.
 func GetSize(chain *protocol.Chain) Size {
 	size := Size{ProducerCount: len(chain.GetGenesisEpoch().Producers), AccountCount: chain.AccountCount, Parameters: chain.GetGenesisEpoch().Parameters, Epochs: GetEpochOptions(chain)}
+	size.IsVersion2 = chain.Spec.GetVersion() == 2
 	for _, host := range chain.GetGenesisEpoch().Hosts {
 		if IsLeafName(host.Name) {
 			size.LeafHostCount++
@@ -65,7 +68,7 @@ func (s *Size) Validate() error {
 	if limit := int(s.CheckerCount) - s.HostCount; s.LeafHostCount < 0 || s.LeafHostCount > limit {
 		return fmt.Errorf("leaf host count is %d, expected 0 to %d, the checker count minus the host count", s.LeafHostCount, limit)
 	}
-	if s.Epochs.IsVersion3() { // The limits differ, and Assemble checks them.
+	if s.Epochs.selectsVersion3(&s.Parameters, s.IsVersion2) { // The limits differ, and Assemble checks them.
 		return nil
 	}
 	return s.Parameters.Validate()
@@ -108,7 +111,7 @@ func GenerateTestNetwork(ctx context.Context, size Size) (*TestNetwork, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	inputs := Inputs{Name: "test", IsTestNetwork: true, Parameters: size.Parameters, Timestamp: time.Now(), Members: members, Accounts: accounts, Epochs: size.Epochs}
+	inputs := Inputs{Name: "test", IsTestNetwork: true, Parameters: size.Parameters, Timestamp: time.Now(), Members: members, Accounts: accounts, Epochs: size.Epochs, IsVersion2: size.IsVersion2}
 	if network.Genesis, err = Assemble(inputs); err != nil {
 		return nil, err
 	}

@@ -136,7 +136,7 @@ func (h *Handover) verifyDeposits(stateRoot protocol.Hash, collectedCount uint64
 	return nil, fmt.Errorf("no page proves that position %d is the last", collectedCount+uint64(len(queued)))
 }
 
-// ListEpochProofs returns the value for client.Config.PredecessorEpochs.
+// ListEpochProofs returns the value for client.Config.EpochProofs.
 func (h *Handover) ListEpochProofs() (proofs [][]byte) {
 	for _, epoch := range h.Epochs {
 		proofs = append(proofs, epoch.Proof)

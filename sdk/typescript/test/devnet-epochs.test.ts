@@ -14,7 +14,7 @@ import { refuseAccountReads } from './support/wallets.ts';
 const nativeVerifier = buildNativeVerifier();
 const devnet = new Devnet();
 const INTERVAL_FLAG = '--block-interval=200ms';
-before(() => devnet.start(INTERVAL_FLAG));
+before(() => devnet.start(INTERVAL_FLAG, '--version-2'));
 after(() => devnet.stop());
 
 const REQUEST = { idempotencyKey: 'order', recipient: getTestAddress(99), amount: 10n, fee: 3n };

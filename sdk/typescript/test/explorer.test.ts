@@ -307,14 +307,20 @@ test('a sign-in page raises no banner, and a forged receipt or account does', as
   }
 });
 
-test('the rows of an account show its fees, and a failed transfer is not received', async (context) => {
-  const wallet = new Wallet(await devnet.openClient({ fetch: refuseAccountReads(fetch) }), getTestSigner(16), { isKeyUnused: true });
-  for (const amount of [100n, DEVNET_BALANCE]) await wallet.send({ idempotencyKey: String(amount), recipient: getTestAddress(17), amount, fee: 5n });
-  const page = await openPage(context, `${devnet.producerUrl}/#/account/${wallet.address}`);
-  await waitForText(page, '#lookup-result', /Not sent to.*fee up to −5failed.*Sent to.*−100fee −5executed/);
-  await lookUp(page, getTestAddress(17));
-  await waitForText(page, '#lookup-result', /Not received from.*Received from.*\+100executed/);
-});
+// Before version 3, a receipt does not prove the fee of a failed transfer.
+for (const [version, flags, failedFee] of [[2, ['--version-2'], 'fee up to −5'], [3, [], 'fee −5']] as const) {
+  test(`version ${version}: the rows of an account show its fees, and a failed transfer is not received`, async (context) => {
+    const network = new Devnet();
+    context.after(() => network.stop());
+    await network.start(...flags);
+    const wallet = new Wallet(await network.openClient({ fetch: refuseAccountReads(fetch) }), getTestSigner(16), { isKeyUnused: true });
+    for (const amount of [100n, DEVNET_BALANCE]) await wallet.send({ idempotencyKey: String(amount), recipient: getTestAddress(17), amount, fee: 5n });
+    const page = await openPage(context, `${network.producerUrl}/#/account/${wallet.address}`);
+    await waitForText(page, '#lookup-result', new RegExp(`Not sent to.*${failedFee}failed.*Sent to.*−100fee −5executed`));
+    await lookUp(page, getTestAddress(17));
+    await waitForText(page, '#lookup-result', /Not received from.*Received from.*\+100executed/);
+  });
+}
 
 test('a missing worker, a future block, a bad cursor and an edited pin name their causes', async (context) => {
   const url = await startServer(context, (path, body) => (path === '/worker.js' ? buildRefusal(502, 'internal') : forwardRequest(devnet.producerUrl, path, body)));
