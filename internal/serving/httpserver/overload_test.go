@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/serving/service"
@@ -35,13 +37,17 @@ func useFullProducer(options *Options) { options.Node = fullProducer{options.Nod
 
 func TestPartlyRefusedBatchIsAnsweredWithoutWaiting(t *testing.T) {
 	f := newFixture(t, api.RoleProducer, useFullProducer)
-	// A request that waited would look the transfer up again after each block, and return its receipt.
-	waiting := runAsync(func() answer {
-		return f.send("POST /v1/transactions?wait=final&timeout=30s", encodeSubmission(payment, network.NewTransfer(1, 2, 1, 1)))
+	var received answer
+	synctest.Test(t, func(t *testing.T) {
+		options := f.server.options
+		options.Metrics = nil
+		recorder, startTime := httptest.NewRecorder(), time.Now()
+		body := strings.NewReader(encodeSubmission(payment, network.NewTransfer(1, 2, 1, 1)))
+		requireValue(New(options)).ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/v1/transactions?wait=final&timeout=30s", body))
+		if received = readAnswer(recorder.Result()); time.Since(startTime) != 0 {
+			t.Errorf("the answer took %s, expected no wait", time.Since(startTime))
+		}
 	})
-	<-f.lookups
-	f.node.Finalize(network.BuildBlock(network.GenesisBlock, payment))
-	received := <-waiting
 	var list api.TransactionList
 	requireSuccess(json.Unmarshal([]byte(received.body), &list))
 	if received.status != http.StatusAccepted || received.header.Get("Retry-After") == "" ||

@@ -129,6 +129,8 @@ func TestReadinessFailsWhileBehindOrStalled(t *testing.T) {
 
 func TestSubmittedFraudProofsArePaged(t *testing.T) {
 	f := newFixture(t, api.RoleChecker)
+	// The pause after a verification grows with its duration, which a busy machine stretches.
+	f.server.accusations = make(workerPool, 4)
 	for _, height := range []uint64{1, 2, 3, 3} {
 		if stored := requireValue(f.SubmitFraudProof(t.Context(), protocol.Encode(buildFraudProof(height)))); stored.Kind != protocol.FraudUnparsable {
 			t.Errorf("kind is %s", stored.Kind)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"strconv"
 	"time"
 
@@ -125,6 +126,8 @@ type Options struct {
 	Endpoints []string
 	// PreferredEndpoints is client.Config.PreferredEndpoints of each phone.
 	PreferredEndpoints []string
+	// HTTPClient carries batches and status polls. Default: client.NewHTTPClient.
+	HTTPClient *http.Client
 	// History may be nil. The caller closes it.
 	History *history.Writer
 	// PrintProgress receives a line for each preparation step, and one every 5 seconds of the run.

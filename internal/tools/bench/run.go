@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,7 +84,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	// No goroutine writes to the history or calls a hook after stopBackground.
 	backgroundContext, cancel := context.WithCancel(ctx)
 	r.backgroundContext = backgroundContext
-	r.httpClient = client.NewHTTPClient()
+	r.httpClient = cmp.Or(r.HTTPClient, client.NewHTTPClient())
 	stopBackground := func() { cancel(); r.background.Wait(); r.httpClient.CloseIdleConnections() }
 	defer stopBackground()
 	for _, url := range r.Endpoints {

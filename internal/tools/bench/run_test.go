@@ -14,6 +14,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/internal/tools/history"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -31,6 +32,19 @@ func requireSuccess(t *testing.T, err error) {
 
 func startNetwork(t *testing.T) (*testapi.Network, bench.Options) {
 	t.Parallel()
+	return startServers(t)
+}
+
+// runInVirtualTime suits only batches, because each phone dials a socket.
+func runInVirtualTime(t *testing.T, test func(*testing.T, *testapi.Network, bench.Options)) {
+	virtualnet.Run(t, func(t *testing.T) {
+		network, options := startServers(t)
+		options.HTTPClient = &http.Client{Transport: virtualnet.Transport{}}
+		test(t, network, options)
+	})
+}
+
+func startServers(t *testing.T) (*testapi.Network, bench.Options) {
 	sizes := testapi.NewOptions()
 	sizes.BlockIntervalMS = 100
 	network := testapi.Start(t, testchain.New(sizes))
@@ -108,20 +122,21 @@ func TestLoadFailsOverFromFaultyProducers(t *testing.T) {
 
 // TestRefusedTransfersAreResentTogether bounds the requests of this load, on a simulated clock.
 func TestRefusedTransfersAllExecute(t *testing.T) {
-	network, options := startNetwork(t)
-	// The skew gives the first sender most transfers.
-	options.Rate, options.SenderSkew = 500, 3
-	const count = 5 * transferCount
-	var requestCount atomic.Int64
-	refuse := testapi.Refuse(api.CodeOverloaded)
-	testapi.SetBehavior(restrictToSubmissions(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if requestCount.Add(1) <= count {
-			refuse(writer, request, honest)
-		} else {
-			honest.ServeHTTP(writer, request)
-		}
-	}), network.Producers...)
-	requireCounts(t, options, count, 0, 0, 0)
+	runInVirtualTime(t, func(t *testing.T, network *testapi.Network, options bench.Options) {
+		// The skew gives the first sender most transfers.
+		options.Rate, options.SenderSkew = 500, 3
+		const count = 5 * transferCount
+		var requestCount atomic.Int64
+		refuse := testapi.Refuse(api.CodeOverloaded)
+		testapi.SetBehavior(restrictToSubmissions(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if requestCount.Add(1) <= count {
+				refuse(writer, request, honest)
+			} else {
+				honest.ServeHTTP(writer, request)
+			}
+		}), network.Producers...)
+		requireCounts(t, options, count, 0, 0, 0)
+	})
 }
 
 func TestEachPhoneHasItsOwnConnection(t *testing.T) {
@@ -193,122 +208,127 @@ func TestWrongAnswersAreCountedAndNeverAccepted(t *testing.T) {
 }
 
 func TestTransfersWithoutAReceiptCountAsTheTimeout(t *testing.T) {
-	network, options := startNetwork(t)
-	options.Timeout = 2 * time.Second
-	testapi.SetBehavior(restrictToSubmissions(testapi.Refuse(api.CodeOverloaded)), network.Producers...)
-	refused := requireCounts(t, options, 0, 0, transferCount, 0)
-	testapi.SetBehavior(nil, network.Producers...)
-	network.SetHalted(true)
-	halted := requireCounts(t, options, 0, 0, 0, transferCount)
-	for _, result := range []*bench.Result{refused, halted} {
-		if result.ReceiptMS.P50 != 2000 || result.WorstWindowP99MS != 2000 || result.FinalPerSecond != 0 {
-			t.Errorf("receipt_ms is %+v at %v final per second, expected 2000 and 0", result.ReceiptMS, result.FinalPerSecond)
+	runInVirtualTime(t, func(t *testing.T, network *testapi.Network, options bench.Options) {
+		options.Timeout = 2 * time.Second
+		testapi.SetBehavior(restrictToSubmissions(testapi.Refuse(api.CodeOverloaded)), network.Producers...)
+		refused := requireCounts(t, options, 0, 0, transferCount, 0)
+		testapi.SetBehavior(nil, network.Producers...)
+		network.SetHalted(true)
+		halted := requireCounts(t, options, 0, 0, 0, transferCount)
+		for _, result := range []*bench.Result{refused, halted} {
+			if result.ReceiptMS.P50 != 2000 || result.WorstWindowP99MS != 2000 || result.FinalPerSecond != 0 {
+				t.Errorf("receipt_ms is %+v at %v final per second, expected 2000 and 0", result.ReceiptMS, result.FinalPerSecond)
+			}
 		}
-	}
-	if halted.MaxBlockGapMS < 2000 {
-		t.Errorf("max_block_gap_ms is %v, which omits the halt at the end", halted.MaxBlockGapMS)
-	}
+		if halted.MaxBlockGapMS < 2000 {
+			t.Errorf("max_block_gap_ms is %v, which omits the halt at the end", halted.MaxBlockGapMS)
+		}
+	})
 }
 
 func TestTraceFundsANewAccountThatThenPays(t *testing.T) {
-	network, options := startNetwork(t)
-	options.TracePath = filepath.Join(t.TempDir(), "trace.csv")
-	trace := "offset_ms,sender,recipient,amount\n0,0,500,100\n0,500,501,60\n10,500,501,60\n5,1,2,3\n"
-	requireSuccess(t, os.WriteFile(options.TracePath, []byte(trace), 0o600))
-	requireCounts(t, options, 3, 1, 0, 0)
-	if balance := network.GetLatestBlock().Accounts[testchain.GetAddress(501).TrieKey()].Balance; balance != 60 {
-		t.Fatalf("account 501 holds %d, expected 60", balance)
-	}
+	runInVirtualTime(t, func(t *testing.T, network *testapi.Network, options bench.Options) {
+		options.TracePath = filepath.Join(t.TempDir(), "trace.csv")
+		trace := "offset_ms,sender,recipient,amount\n0,0,500,100\n0,500,501,60\n10,500,501,60\n5,1,2,3\n"
+		requireSuccess(t, os.WriteFile(options.TracePath, []byte(trace), 0o600))
+		requireCounts(t, options, 3, 1, 0, 0)
+		if balance := network.GetLatestBlock().Accounts[testchain.GetAddress(501).TrieKey()].Balance; balance != 60 {
+			t.Fatalf("account 501 holds %d, expected 60", balance)
+		}
+	})
 }
 
 func TestHistoryHoldsEverySubmissionWithItsOutcomeAndCertificate(t *testing.T) {
-	network, options := startNetwork(t)
-	path := filepath.Join(t.TempDir(), "history.jsonl")
-	var err error
-	options.History, err = history.Create(path, network.Chain.ID)
-	requireSuccess(t, err)
-	requireCounts(t, options, transferCount, 0, 0, 0)
-	requireSuccess(t, options.History.Close())
-	isSubmitted, isCertified, blockHashes := map[protocol.Hash]bool{}, map[protocol.Hash]bool{}, map[protocol.Hash]protocol.Hash{}
-	requireSuccess(t, history.ReadFile(path, network.Chain.ID, func(record *history.Record) error {
-		var transfer protocol.Transfer
-		var certificate protocol.Certificate
-		switch {
-		case record.Submission != nil:
-			requireSuccess(t, protocol.Decode(record.Submission.Transfer, &transfer))
-			isSubmitted[transfer.ComputeID(network.Chain.ID)] = true
-		case record.Certificate != nil:
-			requireSuccess(t, protocol.Decode(record.Certificate.Certificate, &certificate))
-			isCertified[certificate.Header.Hash()] = true
-		case record.Outcome != nil && isSubmitted[record.Outcome.ID]:
-			blockHashes[record.Outcome.ID] = record.Outcome.HeaderHash
+	runInVirtualTime(t, func(t *testing.T, network *testapi.Network, options bench.Options) {
+		path := filepath.Join(t.TempDir(), "history.jsonl")
+		var err error
+		options.History, err = history.Create(path, network.Chain.ID)
+		requireSuccess(t, err)
+		requireCounts(t, options, transferCount, 0, 0, 0)
+		requireSuccess(t, options.History.Close())
+		isSubmitted, isCertified, blockHashes := map[protocol.Hash]bool{}, map[protocol.Hash]bool{}, map[protocol.Hash]protocol.Hash{}
+		requireSuccess(t, history.ReadFile(path, network.Chain.ID, func(record *history.Record) error {
+			var transfer protocol.Transfer
+			var certificate protocol.Certificate
+			switch {
+			case record.Submission != nil:
+				requireSuccess(t, protocol.Decode(record.Submission.Transfer, &transfer))
+				isSubmitted[transfer.ComputeID(network.Chain.ID)] = true
+			case record.Certificate != nil:
+				requireSuccess(t, protocol.Decode(record.Certificate.Certificate, &certificate))
+				isCertified[certificate.Header.Hash()] = true
+			case record.Outcome != nil && isSubmitted[record.Outcome.ID]:
+				blockHashes[record.Outcome.ID] = record.Outcome.HeaderHash
+			}
+			return nil
+		}))
+		for id := range isSubmitted {
+			if !isCertified[blockHashes[id]] {
+				t.Errorf("transfer %s has no later outcome in a certified block", id)
+			}
 		}
-		return nil
-	}))
-	for id := range isSubmitted {
-		if !isCertified[blockHashes[id]] {
-			t.Errorf("transfer %s has no later outcome in a certified block", id)
+		if len(isSubmitted) != transferCount {
+			t.Fatalf("the history has %d submissions, expected %d", len(isSubmitted), transferCount)
 		}
-	}
-	if len(isSubmitted) != transferCount {
-		t.Fatalf("the history has %d submissions, expected %d", len(isSubmitted), transferCount)
-	}
+	})
 }
 
 func TestPartitionsShareANetworkAndTheirSamplesMerge(t *testing.T) {
-	network, options := startNetwork(t)
-	options.PartitionCount, options.StartTime = 3, time.Now().Add(5*time.Second)
-	parts, errs := make([]*bench.Samples, options.PartitionCount), make([]error, options.PartitionCount)
-	var runs sync.WaitGroup
-	for index := range options.PartitionCount {
-		partition, path := options, filepath.Join(t.TempDir(), "samples.json")
-		partition.PartitionIndex = index
-		runs.Go(func() {
-			var result *bench.Result
-			if result, errs[index] = bench.Run(t.Context(), partition); errs[index] == nil {
-				errs[index] = result.Samples.Save(path)
-			}
-			if errs[index] == nil {
-				parts[index], errs[index] = bench.LoadSamples(path)
-			}
-		})
-	}
-	runs.Wait()
-	for _, err := range errs {
+	runInVirtualTime(t, func(t *testing.T, network *testapi.Network, options bench.Options) {
+		options.PartitionCount, options.StartTime = 3, time.Now().Add(5*time.Second)
+		parts, errs := make([]*bench.Samples, options.PartitionCount), make([]error, options.PartitionCount)
+		var runs sync.WaitGroup
+		for index := range options.PartitionCount {
+			partition, path := options, filepath.Join(t.TempDir(), "samples.json")
+			partition.PartitionIndex = index
+			runs.Go(func() {
+				var result *bench.Result
+				if result, errs[index] = bench.Run(t.Context(), partition); errs[index] == nil {
+					errs[index] = result.Samples.Save(path)
+				}
+				if errs[index] == nil {
+					parts[index], errs[index] = bench.LoadSamples(path)
+				}
+			})
+		}
+		runs.Wait()
+		for _, err := range errs {
+			requireSuccess(t, err)
+		}
+		merged, err := bench.MergeSamples(parts)
 		requireSuccess(t, err)
-	}
-	merged, err := bench.MergeSamples(parts)
-	requireSuccess(t, err)
-	if result := merged.Summarize(); result.Executed != 3*transferCount || sumNonces(network) != 3*transferCount {
-		t.Fatalf("counts are %+v and the chain holds %d transfers, expected %d", result.Counts, sumNonces(network), 3*transferCount)
-	}
-	if _, err := bench.MergeSamples(append(parts, parts[0])); err == nil {
-		t.Error("a partition was merged twice")
-	}
-	parts[1].StartUS += time.Minute.Microseconds()
-	if _, err := bench.MergeSamples(parts); err == nil {
-		t.Error("two runs were merged")
-	}
+		if result := merged.Summarize(); result.Executed != 3*transferCount || sumNonces(network) != 3*transferCount {
+			t.Fatalf("counts are %+v and the chain holds %d transfers, expected %d", result.Counts, sumNonces(network), 3*transferCount)
+		}
+		if _, err := bench.MergeSamples(append(parts, parts[0])); err == nil {
+			t.Error("a partition was merged twice")
+		}
+		parts[1].StartUS += time.Minute.Microseconds()
+		if _, err := bench.MergeSamples(parts); err == nil {
+			t.Error("two runs were merged")
+		}
+	})
 }
 
 func TestEveryTransferHasAMemoOfTheGivenSize(t *testing.T) {
-	network, options := startNetwork(t)
-	path, memoBytes := filepath.Join(t.TempDir(), "history.jsonl"), 0
-	var err error
-	options.History, err = history.Create(path, network.Chain.ID)
-	requireSuccess(t, err)
-	options.MemoSize = protocol.MaxMemoSize
-	requireCounts(t, options, transferCount, 0, 0, 0)
-	requireSuccess(t, options.History.Close())
-	requireSuccess(t, history.ReadFile(path, network.Chain.ID, func(record *history.Record) error {
-		if record.Submission != nil {
-			memoBytes += len(record.Submission.Transfer) - protocol.MinTransferSize
+	runInVirtualTime(t, func(t *testing.T, network *testapi.Network, options bench.Options) {
+		path, memoBytes := filepath.Join(t.TempDir(), "history.jsonl"), 0
+		var err error
+		options.History, err = history.Create(path, network.Chain.ID)
+		requireSuccess(t, err)
+		options.MemoSize = protocol.MaxMemoSize
+		requireCounts(t, options, transferCount, 0, 0, 0)
+		requireSuccess(t, options.History.Close())
+		requireSuccess(t, history.ReadFile(path, network.Chain.ID, func(record *history.Record) error {
+			if record.Submission != nil {
+				memoBytes += len(record.Submission.Transfer) - protocol.MinTransferSize
+			}
+			return nil
+		}))
+		if expected := transferCount * protocol.MaxMemoSize; memoBytes != expected {
+			t.Errorf("the memos have %d bytes, expected %d", memoBytes, expected)
 		}
-		return nil
-	}))
-	if expected := transferCount * protocol.MaxMemoSize; memoBytes != expected {
-		t.Errorf("the memos have %d bytes, expected %d", memoBytes, expected)
-	}
+	})
 }
 
 func TestUnusableOptionsNameTheirCause(t *testing.T) {

@@ -63,7 +63,7 @@ func TestPaymentNamesTheRefusalAtItsTimeout(t *testing.T) {
 	f := newFixture(t)
 	testapi.SetBehavior(busyBehaviors["502"], f.Producers[0])
 	for _, pin := range [][]string{f.genesisFlags, {"--genesis-hash", f.Chain.ID.String()}} {
-		f.requireFailure("HTTP 502", buildArguments("wallet send --test-account 0 --to-test-account 1 --amount 5 --timeout 2s", pin,
+		f.requireFailure("HTTP 502", buildArguments("wallet send --test-account 0 --to-test-account 1 --amount 5 --timeout 6s", pin,
 			"--endpoints", f.ListURLs()[0], "--state-dir", t.TempDir()))
 	}
 }

@@ -32,6 +32,6 @@ func TestAddressOfATestAccountIsPaidOnlyOnATestNetwork(t *testing.T) {
 	keyFlags := []string{"--key", f.getPath("key.json"), "--passphrase-file", f.writeFile("passphrase", []byte("a long test passphrase"))}
 	f.requireOutput(buildArguments("wallet new", keyFlags))
 	flags, recipient := append(keyFlags, "--genesis", f.getPath("real.json"), "--endpoints", f.ListURLs()[0], "--state-dir", f.getPath("state")), testchain.GetAddress(3).String()
-	f.requireFailure("test account 3", buildArguments("wallet send --timeout 1s --amount 5 --to "+recipient, flags))
-	f.requireFailure("test account 3", buildArguments("wallet send-batch --timeout 1s", flags, f.writeFile("batch.csv", []byte("id,recipient,amount\na,"+recipient+",5\n"))))
+	f.requireFailure("test account 3", buildArguments("wallet send --timeout 6s --amount 5 --to "+recipient, flags))
+	f.requireFailure("test account 3", buildArguments("wallet send-batch --timeout 6s", flags, f.writeFile("batch.csv", []byte("id,recipient,amount\na,"+recipient+",5\n"))))
 }

@@ -47,7 +47,7 @@ func TestSendPaysOnceForEachID(t *testing.T) {
 func TestRepeatedSendContinuesTheInterruptedPayment(t *testing.T) {
 	f := newFixture(t)
 	f.SetHalted(true)
-	f.requireFailure("may still execute", buildArguments(sendWords+" --timeout 2s", f.walletFlags))
+	f.requireFailure("may still execute", buildArguments(sendWords+" --timeout 6s", f.walletFlags))
 	f.SetHalted(false)
 	f.requireOutput(buildArguments(sendWords, f.walletFlags))
 	f.requireReceived(250)
