@@ -146,7 +146,7 @@ func (s *Sender) signBoundPayments() (isNonceClaimed bool) {
 		}
 		delete(callsByNonce, nonce)
 		if fillerLimit -= gapSize; gapSize > 0 {
-			defaultFee = s.client.chain.GetLatestEpoch().MinFee // the surcharge came from the same spare balance
+			defaultFee = s.client.getMinFee() // the surcharge came from the same spare balance
 		}
 		if err := s.signBoundRequests(call, defaultFee); err != nil {
 			call.isWaiting, call.err = false, err

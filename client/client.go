@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -107,7 +106,6 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	c.chain = epochs.chain
-	c.config.HaltTimeout = cmp.Or(config.HaltTimeout, 5*time.Second+5*c.chain.GetLatestEpoch().BlockInterval())
 	c.answerTimer, c.receiptTimer = NewHedgeTimers(c.chain, config.HedgeDelay)
 	c.pageTimer = NewHedgeTimer(time.Second, max(config.HedgeDelay, initialHedgeDelay))
 	c.verifier = newVerifier(epochs, config.OnCertificate)

@@ -90,7 +90,7 @@ func (s *Sender) newDelivery(batch []change) *delivery {
 	d := &delivery{client: c, inclusionDelay: cmp.Or(s.options.InclusionDelay, c.getInclusionDelay()), getFunds: s.getFunds, onAlarm: s.stop}
 	d.onPoll = func() uint64 {
 		// Endpoints that do not answer look like a halt, and neither ends a payment.
-		isHalted := min(time.Since(startTime), c.verifier.getTimeSinceAdvance()) > c.config.HaltTimeout
+		isHalted := min(time.Since(startTime), c.verifier.getTimeSinceAdvance()) > c.getHaltTimeout()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		for _, sent := range batch {

@@ -177,6 +177,22 @@ func (c *Client) fetchEpochOf(ctx context.Context, header *protocol.Header) erro
 	return nil
 }
 
+// GetAnnouncedEpoch returns the latest epoch that an endpoint proves, which may not have begun.
+func (c *Client) GetAnnouncedEpoch(ctx context.Context) (*protocol.Epoch, error) {
+	if _, err := c.RefreshLatestCertificate(ctx); err != nil {
+		return nil, err
+	} else if c.chain.GetLatestEpoch().Record == nil {
+		return nil, ErrNoEpochs
+	}
+	return hedgeRequests(ctx, c, c.endpoints.listEndpoints(anyRole), c.pageTimer.GetDelay(), requestTimeout, func(ctx context.Context, endpoint *Endpoint) (*protocol.Epoch, error) {
+		err := c.verifier.epochs.fetchEpochs(ctx, endpoint, nil)
+		return c.chain.GetLatestEpoch(), err
+	})
+}
+
+// getMinFee returns the lowest fee that the next block and the latest known epoch accept.
+func (c *Client) getMinFee() uint64 { return c.chain.GetSafeMinFee(c.getLatestNumber() + 1) }
+
 // Bonds is the verified bond table of the epoch of a recent final block.
 type Bonds struct {
 	// Certificate is that block's. Its epoch's first block has paid Payouts, which the balances in Table exclude.

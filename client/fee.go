@@ -100,13 +100,13 @@ func (s *Sender) predictBalance() uint64 {
 
 // getFeeLimit returns the most that a request without a fee pays.
 func (s *Sender) getFeeLimit() uint64 {
-	return cmp.Or(s.options.MaxFee, smallFeeFactor*min(max(s.client.chain.GetLatestEpoch().MinFee, 1), math.MaxUint64/smallFeeFactor))
+	return cmp.Or(s.options.MaxFee, smallFeeFactor*min(max(s.client.getMinFee(), 1), math.MaxUint64/smallFeeFactor))
 }
 
 // computeDefaultFee returns the fee for a request that names none: the going fee, as far as the limit allows and the
 // balance still covers every waiting request and extraCount transfers of the sender's own. The caller holds the mutex.
 func (s *Sender) computeDefaultFee(extraCount uint64) uint64 {
-	minFee := s.client.chain.GetLatestEpoch().MinFee
+	minFee := s.client.getMinFee()
 	surcharge := max(min(s.client.endpoints.goingFee.Load(), s.getFeeLimit()), minFee) - minFee
 	if surcharge == 0 || s.options.Sponsor != nil {
 		return minFee + surcharge

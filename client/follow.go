@@ -114,7 +114,7 @@ func (c *Client) waitForNumber(ctx context.Context, number uint64, advances <-ch
 		case <-ctx.Done():
 		case <-time.After(interval + max(interval/4, minRetryDelay)):
 			_, err := c.RefreshLatestCertificate(ctx)
-			if ctx.Err() == nil && c.getLatestNumber() < number && time.Since(startTime) > c.config.HaltTimeout {
+			if ctx.Err() == nil && c.getLatestNumber() < number && time.Since(startTime) > c.getHaltTimeout() {
 				onError(errors.Join(fmt.Errorf("%w: no endpoint has number %d", ErrHalted, number), err))
 			}
 		}

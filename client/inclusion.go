@@ -52,7 +52,7 @@ func (d *delivery) watchChain(ctx context.Context) {
 	} else {
 		timing.Sleep(ctx, d.inclusionDelay)
 	}
-	polls := backoff{minRetryDelay, min(maxRetryDelay, c.config.HaltTimeout/2)}
+	polls := backoff{minRetryDelay, min(maxRetryDelay, c.getHaltTimeout()/2)}
 	waitForPoll := func() {
 		if remaining := time.Until(listTime); remaining > 0 && remaining < polls.step {
 			timing.Sleep(ctx, remaining)

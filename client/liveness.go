@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,10 +17,14 @@ var ErrHalted = errors.New("no recent block is final")
 // ErrOldTimestamp is wrapped by the error that accompanies a proved state of an old block. Payments do not depend on the local clock.
 var ErrOldTimestamp = errors.New("the block may be old: every endpoint lags, or this machine's clock is ahead")
 
+func (c *Client) getHaltTimeout() time.Duration {
+	return cmp.Or(c.config.HaltTimeout, 5*time.Second+5*c.chain.GetMaxBlockInterval())
+}
+
 // CheckTimestamp fails if header is over half of Config.HaltTimeout old on the local clock.
 // Progress does not prove that the endpoints are current.
 func (c *Client) CheckTimestamp(header *protocol.Header) error {
-	if age := time.Duration(getAgeMS(header.TimestampMS)) * time.Millisecond; age > c.config.HaltTimeout/2 {
+	if age := time.Duration(getAgeMS(header.TimestampMS)) * time.Millisecond; age > c.getHaltTimeout()/2 {
 		return fmt.Errorf("%w: number %d has a timestamp of %s ago", ErrOldTimestamp, header.Number, age.Round(100*time.Millisecond))
 	}
 	return nil
@@ -37,7 +42,7 @@ type clockOffset struct {
 }
 
 func (c *Client) isTimely(ageMS int64) bool {
-	return ageMS >= -(c.chain.GetLatestEpoch().BlockInterval()+time.Second).Milliseconds() && ageMS <= c.config.HaltTimeout.Milliseconds()/2
+	return ageMS >= -(c.chain.GetLatestEpoch().BlockInterval()+time.Second).Milliseconds() && ageMS <= c.getHaltTimeout().Milliseconds()/2
 }
 
 // agreesWithClock reports whether a block timestamp is recent on the uncorrected local clock.
@@ -55,8 +60,8 @@ func (c *Client) isRecent(timestampMS uint64) bool {
 func (c *Client) waitForProgress(ctx context.Context) bool {
 	// Without this refresh, an endpoint could present a sequence of old blocks as progress.
 	_, _ = c.RefreshLatestCertificate(ctx)
-	number, polls := c.getLatestNumber(), backoff{c.chain.GetLatestEpoch().BlockInterval() / 2, c.config.HaltTimeout / 10}
-	for ctx.Err() == nil && c.alarm.Err() == nil && c.verifier.getTimeSinceAdvance() < c.config.HaltTimeout {
+	number, polls := c.getLatestNumber(), backoff{c.chain.GetLatestEpoch().BlockInterval() / 2, c.getHaltTimeout() / 10}
+	for ctx.Err() == nil && c.alarm.Err() == nil && c.verifier.getTimeSinceAdvance() < c.getHaltTimeout() {
 		polls.sleep(ctx, nil)
 		if latest, err := c.RefreshLatestCertificate(ctx); err == nil && latest.Header.Number > number {
 			c.clockOffset.Store(&clockOffset{getAgeMS(latest.Header.TimestampMS), time.Now().Add(clockOffsetLifetime)})

@@ -126,7 +126,7 @@ func (s *Sender) recordProof(certificate *protocol.Certificate) {
 func (s *Sender) readAccountThroughCheckers(ctx context.Context) (*Account, error) {
 	c, minimumNumber := s.client, s.client.getLatestNumber()
 	s.mutex.Lock()
-	probe := protocol.Transfer{Recipient: s.address, Amount: 1, Fee: c.chain.GetLatestEpoch().MinFee, Nonce: math.MaxUint64, Expiry: s.computeExpiry(0)}
+	probe := protocol.Transfer{Recipient: s.address, Amount: 1, Fee: c.getMinFee(), Nonce: math.MaxUint64, Expiry: s.computeExpiry(0)}
 	s.mutex.Unlock()
 	// A host would answer a repeated probe with the state of its first listing.
 	probe.Sender, probe.Memo = s.publicKey, rand.Text()

@@ -14,7 +14,7 @@ const maxReceiptLookups = 16
 // resolvePayments closes the late payments whose nonce or expiry the chain has passed. It sends no request for others.
 func (s *Sender) resolvePayments() {
 	for s.lifetime.Err() == nil {
-		retries := backoff{minRetryDelay / 2, min(maxRetryDelay, s.client.config.HaltTimeout/2)}
+		retries := backoff{minRetryDelay / 2, min(maxRetryDelay, s.client.getHaltTimeout()/2)}
 		for s.lifetime.Err() == nil {
 			if hasOverdue, hasUsed := s.checkNonce(), s.searchUsedNonces(); !hasOverdue && !hasUsed {
 				break
@@ -111,7 +111,7 @@ func (s *Sender) searchUsedNonces() bool {
 			t.applyReceipt(receipt)
 		case isReserved || s.checkForeignReservations() != nil:
 			t.searchTime = time.Time{}
-		case time.Since(t.searchTime) > s.client.config.HaltTimeout:
+		case time.Since(t.searchTime) > s.client.getHaltTimeout():
 			next.State = StateUnresolved
 			t.setPayment(next)
 		}

@@ -150,7 +150,7 @@ func (s *Sender) findPayments(requests []PaymentRequest) (trackers []*tracker, u
 }
 
 func (s *Sender) getFee(request *PaymentRequest) uint64 {
-	return max(request.Fee, s.client.chain.GetLatestEpoch().MinFee)
+	return max(request.Fee, s.client.getMinFee())
 }
 
 func matchesRequest(signed *protocol.Transfer, request *PaymentRequest) bool {
@@ -168,21 +168,21 @@ func (s *Sender) checkRequest(request *PaymentRequest) error {
 	case !isBinary(request.IdempotencyKey) && strings.Contains(canonicalizeText(request.IdempotencyKey), norm.GraphemeJoiner):
 		// Package norm inserts that character and JavaScript does not, so the two clients would derive different references.
 		return errors.New("the idempotency key has over 30 consecutive combining marks")
-	case request.IsFeeExact && request.Fee < s.client.chain.GetLatestEpoch().MinFee:
-		return fmt.Errorf("%w: the fee %d is below the chain's min_fee of %d", protocol.ErrInvalid, request.Fee, s.client.chain.GetLatestEpoch().MinFee)
+	case request.IsFeeExact && request.Fee < s.client.getMinFee():
+		return fmt.Errorf("%w: the fee %d is below the chain's min_fee of %d", protocol.ErrInvalid, request.Fee, s.client.getMinFee())
 	case len(request.Memo) > protocol.MaxMemoTextSize:
 		return fmt.Errorf("%w: memo has %d bytes, maximum is %d", protocol.ErrInvalid, len(request.Memo), protocol.MaxMemoTextSize)
 	}
 	err := s.client.chain.GetLatestEpoch().CheckTransferFields(&protocol.Transfer{Amount: request.Amount, Fee: s.getFee(request)})
 	if err == nil && s.hasHighFee(request) && request.Fee >= request.Amount {
-		return fmt.Errorf("%w: %d is at least the amount %d, and min_fee is %d", ErrHighFee, request.Fee, request.Amount, s.client.chain.GetLatestEpoch().MinFee)
+		return fmt.Errorf("%w: %d is at least the amount %d, and min_fee is %d", ErrHighFee, request.Fee, request.Amount, s.client.getMinFee())
 	}
 	return err
 }
 
 // hasHighFee reports whether the request's fee needs a larger amount and a current balance, because a failed transfer burns it.
 func (s *Sender) hasHighFee(request *PaymentRequest) bool {
-	return !request.AllowHighFee && request.Fee > 0 && (request.Fee-1)/smallFeeFactor >= max(s.client.chain.GetLatestEpoch().MinFee, 1)
+	return !request.AllowHighFee && request.Fee > 0 && (request.Fee-1)/smallFeeFactor >= max(s.client.getMinFee(), 1)
 }
 
 // checkSignable is the last check before requests of call are signed or reserved. The caller holds the mutex.

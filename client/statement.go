@@ -153,7 +153,7 @@ func (c *Client) GetStatement(ctx context.Context, address protocol.Address, opt
 	if account == nil || options.isOpenAfter(account.GetCheckpoint()) {
 		account, haltError = c.GetAccount(ctx, address)
 	}
-	polls, deadline := backoff{c.chain.GetLatestEpoch().BlockInterval() / 2, c.config.HaltTimeout / 10}, time.Now().Add(c.config.HaltTimeout)
+	polls, deadline := backoff{c.chain.GetLatestEpoch().BlockInterval() / 2, c.getHaltTimeout() / 10}, time.Now().Add(c.getHaltTimeout())
 	for haltError == nil && options.isOpenAfter(account.GetCheckpoint()) && !options.ToTime.IsZero() && options.ToTime.Before(time.Now()) && time.Now().Before(deadline) {
 		polls.sleep(ctx, nil)
 		account, haltError = c.GetAccount(ctx, address)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 	"sync/atomic"
+	"time"
 )
 
 // Chain verifies the data of one chain, each value under the epoch that it belongs to. It is safe for concurrent use,
@@ -115,6 +116,17 @@ func (c *Chain) GetGenesisEpoch() *Epoch { return c.ListEpochs()[0] }
 func (c *Chain) GetLatestEpoch() *Epoch {
 	epochs := c.ListEpochs()
 	return epochs[len(epochs)-1]
+}
+
+// GetMaxBlockInterval returns the longer interval of the two latest epochs, one of which is running. Timeouts use it.
+func (c *Chain) GetMaxBlockInterval() time.Duration {
+	epochs := c.ListEpochs()
+	return max(epochs[len(epochs)-1].BlockInterval(), epochs[max(len(epochs)-2, 0)].BlockInterval())
+}
+
+// GetSafeMinFee returns the lowest fee that is valid both at number and in the latest epoch.
+func (c *Chain) GetSafeMinFee(number uint64) uint64 {
+	return max(c.GetEpoch(number).MinFee, c.GetLatestEpoch().MinFee)
 }
 
 // ListEpochs returns the epochs by index. The caller must not modify the result.

@@ -154,17 +154,23 @@ func (s *SignedConfiguration) transcode(c *codec) {
 	c.codeFixed(s.Seal[:])
 }
 
-// VerifyConfiguration checks that signed may follow the epoch, whose bonds are in table. The outcome depends on nothing
-// that changes within the epoch, so a host that requires a configuration never faces an update that cannot hold it.
-func (e *Epoch) VerifyConfiguration(table *BondTable, signed *SignedConfiguration) error {
-	configuration, sequence := &signed.Configuration, uint64(0)
+// CheckNextConfiguration checks the sequence and the values of a configuration that is to follow the epoch's.
+func (e *Epoch) CheckNextConfiguration(configuration *Configuration) error {
+	sequence := uint64(0)
 	if e.Configuration != nil {
 		sequence = e.Configuration.Sequence + 1
 	}
 	if configuration.Sequence != sequence {
 		return newInvalidError("configuration has sequence %d, expected %d", configuration.Sequence, sequence)
 	}
-	if err := configuration.validate(int(e.CheckerCount), e.GetDepth()); err != nil {
+	return configuration.validate(int(e.CheckerCount), e.GetDepth())
+}
+
+// VerifyConfiguration checks that signed may follow the epoch, whose bonds are in table. The outcome depends on nothing
+// that changes within the epoch, so a host that requires a configuration never faces an update that cannot hold it.
+func (e *Epoch) VerifyConfiguration(table *BondTable, signed *SignedConfiguration) error {
+	configuration, sequence := &signed.Configuration, signed.Configuration.Sequence
+	if err := e.CheckNextConfiguration(configuration); err != nil {
 		return err
 	}
 	message := BuildConfigurationMessage(e.chain.ID, configuration.Hash())

@@ -76,7 +76,7 @@ func (g *Gateway) GetParticipation() api.Participation { return g.observer.GetPa
 
 // GetGoingFee implements service.Producer.
 func (g *Gateway) GetGoingFee() uint64 {
-	return max(g.goingFee.Load(), g.node.GetCurrentEpoch().MinFee)
+	return max(g.goingFee.Load(), g.node.GetSafeMinFee())
 }
 
 func (g *Gateway) updateGoingFee() {

@@ -15,6 +15,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
 	"github.com/sitarapay/bucketchain/internal/checker/verification"
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -73,6 +74,7 @@ type shared struct {
 	sessions []*session
 	// votedNumber is the highest number on which this process has sent a vote, or 0.
 	votedNumber                                                 uint64
+	budgetEpochIndex                                            uint64
 	listSetBudget, drawBudget, backupBudget                     *budget.Budget
 	sentVotes, backupVotes, voidVotes, missedVotes, holdSeconds prometheus.Counter
 	slowestBucket                                               prometheus.Histogram
@@ -80,13 +82,8 @@ type shared struct {
 
 // New returns the voter of a host whose latest final number is finalNumber.
 func New(options Options, finalNumber uint64) *Voter {
-	epoch := options.GetCurrentEpoch()
-	newBudget := func(countPerRefill int) *budget.Budget {
-		return options.NewBudget(float64(countPerRefill)/min(epoch.BlockInterval(), time.Second).Seconds(), burstRefillCount*countPerRefill)
-	}
-	backupsPerRefill := max(min(max(epoch.GetStake(options.Self), options.Signer.CountKeys()), int(epoch.BucketCount))*3/4, minBackupsPerRefill)
-	return &Voter{earlyBackups: map[wire.Peer]*wire.BackupRequest{}, finalNumber: finalNumber, shared: &shared{
-		Options: options, listSetBudget: newBudget(listSetsPerRefill), drawBudget: newBudget(drawsPerRefill), backupBudget: newBudget(backupsPerRefill),
+	v := &Voter{earlyBackups: map[wire.Peer]*wire.BackupRequest{}, finalNumber: finalNumber, shared: &shared{
+		Options:     options,
 		sentVotes:   options.NewCounter("votes", "Votes signed and sent, backup votes included."),
 		backupVotes: options.NewCounter("backup_votes", "Votes signed for backup committees."),
 		voidVotes:   options.NewCounter("void_votes", "Void votes signed."),
@@ -97,6 +94,18 @@ func New(options Options, finalNumber uint64) *Voter {
 			Buckets: prometheus.ExponentialBuckets(0.005, 2, 11),
 		}),
 	}}
+	v.resetBudgets(options.GetCurrentEpoch())
+	return v
+}
+
+// resetBudgets sizes the budgets for the interval and the bucket count of epoch.
+func (s *shared) resetBudgets(epoch *membership.Epoch) {
+	newBudget := func(countPerRefill int) *budget.Budget {
+		return s.NewBudget(float64(countPerRefill)/min(epoch.BlockInterval(), time.Second).Seconds(), burstRefillCount*countPerRefill)
+	}
+	backupsPerRefill := max(min(max(epoch.GetStake(s.Self), s.Signer.CountKeys()), int(epoch.BucketCount))*3/4, minBackupsPerRefill)
+	s.budgetEpochIndex = epoch.Index
+	s.listSetBudget, s.drawBudget, s.backupBudget = newBudget(listSetsPerRefill), newBudget(drawsPerRefill), newBudget(backupsPerRefill)
 }
 
 func (v *Voter) findSession(hash protocol.Hash) *session {
@@ -108,6 +117,9 @@ func (v *Voter) findSession(hash protocol.Hash) *session {
 
 // OpenBlock implements blocks.Worker.
 func (v *Voter) OpenBlock(block *blocks.Block) {
+	if block.Epoch.Index > v.budgetEpochIndex {
+		v.resetBudgets(block.Epoch)
+	}
 	s := &session{shared: v.shared, block: block, openTime: v.Loop.Elapsed(), requests: make([][]*ballot, len(block.Epoch.Producers))}
 	s.verifier = verification.NewVerifier(&v.Verification, block.Epoch, &block.Sealed.Header, block.Committees, s)
 	v.sessions = append(v.sessions, s)

@@ -106,6 +106,9 @@ func (e *Environment) GetCurrentEpoch() *membership.Epoch {
 	return e.Directory.GetEpoch(e.finalNumber.Load() + 1)
 }
 
+// GetSafeMinFee returns the lowest fee that the next block and the announced epoch accept. It is safe for concurrent use.
+func (e *Environment) GetSafeMinFee() uint64 { return e.Chain.GetSafeMinFee(e.finalNumber.Load() + 1) }
+
 // RaiseKnownNumber records that Chain has the epoch of every number up to number.
 func (e *Environment) RaiseKnownNumber(number uint64) { e.knownNumber = max(e.knownNumber, number) }
 

@@ -41,10 +41,11 @@ type openList struct {
 	fetchCount int
 }
 
-func newDeadlineMonitor(store *Store, cacheSize int) *deadlineMonitor {
-	// Fetched certificates span up to two windows, and may be older than all recent ones.
-	cacheSize += 2 * int(store.options.GetCurrentEpoch().GetListWindow())
-	m := &deadlineMonitor{Store: store, certificates: verification.NewCache[uint64, *protocol.Certificate](cacheSize)}
+// getCertificateCacheSize allows for fetched certificates, which span up to two windows, and may be older than all recent ones.
+func (s *Store) getCertificateCacheSize() int { return recentSetCount + 3*s.window }
+
+func newDeadlineMonitor(store *Store) *deadlineMonitor {
+	m := &deadlineMonitor{Store: store, certificates: verification.NewCache[uint64, *protocol.Certificate](store.getCertificateCacheSize())}
 	if store.options.OnMissed != nil {
 		// Expired lists are first, so that their certificates evict none of the others'.
 		if err := errors.Join(m.restoreExpiredLists(), m.restoreLists()); err != nil {

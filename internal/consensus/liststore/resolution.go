@@ -20,6 +20,11 @@ type recentSet struct {
 // HandleCertificate takes every verified certificate.
 func (s *Store) HandleCertificate(certificate *protocol.Certificate) {
 	header := &certificate.Header
+	if window := int(s.options.Chain.GetLatestEpoch().GetListWindow()); window > s.window {
+		s.window = window
+		s.recentSets.Resize(recentSetCount + window)
+		s.deadlines.certificates.Resize(s.getCertificateCacheSize())
+	}
 	s.AddListSet(certificate.ListSet)
 	s.updateSet(header.ResolvedListsHash, recentSet{s.FindListSet(header.ResolvedListsHash), header.Number})
 	s.deadlines.addCertificate(certificate)

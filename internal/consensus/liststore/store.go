@@ -53,16 +53,18 @@ type Store struct {
 	recentSets      *lru.Cache[protocol.Hash, recentSet]
 	resolvedNumbers map[protocol.Hash]uint64
 	deadlines       *deadlineMonitor
+	// window is the longest list window since the start. It sizes the caches.
+	window int
 }
 
 // New returns a store with lists that were verified before a restart.
 func New(options Options, stored []*protocol.CertifiedList) *Store {
-	cacheSize := recentSetCount + int(options.GetCurrentEpoch().GetListWindow())
+	window := int(options.GetCurrentEpoch().GetListWindow())
 	s := &Store{
-		options: options, byHash: map[protocol.Hash]*List{}, recentSets: verification.NewCache[protocol.Hash, recentSet](cacheSize),
+		options: options, byHash: map[protocol.Hash]*List{}, recentSets: verification.NewCache[protocol.Hash, recentSet](recentSetCount + window), window: window,
 		earlyConfirmations: map[wire.Peer]*wire.ListConfirmed{}, resolvedNumbers: map[protocol.Hash]uint64{},
 	}
-	s.deadlines = newDeadlineMonitor(s, cacheSize)
+	s.deadlines = newDeadlineMonitor(s)
 	for _, list := range stored {
 		s.addList(&List{CertifiedList: list, Hash: list.Proposal.Hash()})
 	}

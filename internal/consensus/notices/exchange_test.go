@@ -232,6 +232,30 @@ func TestInvalidNoticeIsRefusedAndBansItsPeer(t *testing.T) {
 	}
 }
 
+func TestConfigurationSpreadsAndIsRequiredUntilAnUpdateAppliesIt(t *testing.T) {
+	c := newCluster(t)
+	next := *c.Chain.GetLatestEpoch().Configuration
+	next.Sequence, next.BondAmount = 1, 2*next.BondAmount
+	signed := c.SignConfiguration(&next)
+	c.submitNotices(firstHost, protocol.Notice{Kind: protocol.NoticeConfiguration, Configuration: *signed})
+	c.scheduler.RunFor(2 * gracePeriod)
+	for peer, node := range c.nodes {
+		update := c.NewUpdate()
+		if node.CheckUpdate(0, update, node.loop.Elapsed()) == nil {
+			t.Errorf("node %d accepts an update without the overdue configuration", peer)
+		}
+		node.FillUpdate(update)
+		c.requireSuccess(node.CheckUpdate(0, update, node.loop.Elapsed()))
+	}
+	c.startEpoch(func(update *protocol.Update) { update.Configuration = signed })
+	c.scheduler.RunFor(time.Second)
+	for peer, node := range c.nodes {
+		if node.getUpdate().Configuration != nil {
+			t.Errorf("node %d still holds the applied configuration", peer)
+		}
+	}
+}
+
 func TestRepeatedInventoriesExhaustOnlyTheirSendersBudget(t *testing.T) {
 	c, pageCounts := newCluster(t), map[wire.Peer]int{}
 	c.submitNotices(0, c.newExit(3))

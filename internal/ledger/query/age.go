@@ -21,9 +21,9 @@ const (
 // AgeGuard refuses reads whose head is older than one block interval plus headAgeMargin. A node cannot tell a halt from
 // its own isolation, so it never claims that its head is the latest final block.
 type AgeGuard struct {
-	maxAge time.Duration
-	loop   eventloop.Loop
-	head   atomic.Pointer[servedHead]
+	chain *protocol.Chain
+	loop  eventloop.Loop
+	head  atomic.Pointer[servedHead]
 }
 
 // servedHead is immutable.
@@ -38,7 +38,7 @@ type servedHead struct {
 
 // NewAgeGuard returns a guard that refuses every read until ObserveHead is called.
 func NewAgeGuard(chain *protocol.Chain, loop eventloop.Loop) *AgeGuard {
-	g := &AgeGuard{maxAge: chain.GetLatestEpoch().BlockInterval() + headAgeMargin, loop: loop}
+	g := &AgeGuard{chain: chain, loop: loop}
 	g.head.Store(&servedHead{next: make(chan struct{})})
 	return g
 }
@@ -54,15 +54,15 @@ func (g *AgeGuard) ObserveHead(header *protocol.Header) {
 
 // CheckAge returns a *service.StaleError if the head is too old. It is safe for concurrent use.
 func (g *AgeGuard) CheckAge() error {
-	head := g.head.Load()
+	head, maxAge := g.head.Load(), g.chain.GetMaxBlockInterval()+headAgeMargin
 	// The second term keeps a timestamp in the future, or a clock that is behind, from extending the limit.
 	age := max(g.loop.Now().Sub(head.timestamp), g.loop.Elapsed()-head.arrivalTime)
-	if age <= g.maxAge {
+	if age <= maxAge {
 		return nil
 	}
 	return &service.StaleError{
 		Refusal: api.NewError(api.CodeNotReady, "number %d is %s old, and the limit is %s: finality is stalled, this node is cut off, or a clock is wrong",
-			head.number, age.Round(100*time.Millisecond), g.maxAge),
-		NextHead: head.next, WaitTimeout: g.maxAge + maxHeadWait - age,
+			head.number, age.Round(100*time.Millisecond), maxAge),
+		NextHead: head.next, WaitTimeout: maxAge + maxHeadWait - age,
 	}
 }

@@ -14,7 +14,7 @@ import (
 // Lateness sums the time in which the next final block was overdue. Its rate is the share of evenly spread transfers
 // that waited over GetMaxLag for any block. It needs no timestamp, and is safe for concurrent use.
 type Lateness struct {
-	maxLag  time.Duration
+	chain   *protocol.Chain
 	logger  *slog.Logger
 	getTime func() time.Duration
 
@@ -27,7 +27,7 @@ type Lateness struct {
 
 // NewLateness registers the counter with metrics, which may be nil. getTime is a monotonic clock.
 func NewLateness(chain *protocol.Chain, metrics prometheus.Registerer, logger *slog.Logger, getTime func() time.Duration) *Lateness {
-	l := &Lateness{maxLag: GetMaxLag(chain), logger: logger, getTime: getTime}
+	l := &Lateness{chain: chain, logger: logger, getTime: getTime}
 	promauto.With(metrics).NewCounterFunc(prometheus.CounterOpts{
 		Name: "bucketchain_finality_overdue_seconds_total", Help: "Time in which no final block had arrived for over a block interval plus 1 s.",
 	}, func() float64 {
@@ -43,7 +43,7 @@ func (l *Lateness) getExcess(now time.Duration) time.Duration {
 	if l.headTime == 0 {
 		return 0
 	}
-	return max(now-l.headTime-l.maxLag, 0)
+	return max(now-l.headTime-GetMaxLag(l.chain), 0)
 }
 
 // discardWait forgets the current wait, which the node's own pause has caused.

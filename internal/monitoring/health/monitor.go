@@ -69,10 +69,9 @@ type RoleState struct {
 
 // Monitor follows one node's health. Its Get and Is methods are safe for concurrent use, and the others run on the loop.
 type Monitor struct {
-	options      Options
-	stallTimeout time.Duration
-	startNumber  uint64
-	lateness     *Lateness
+	options     Options
+	startNumber uint64
+	lateness    *Lateness
 	// nextReachabilityTime and nextLogTime belong to the loop. nextLogTime is 0 unless a logged fault continues.
 	nextReachabilityTime, nextLogTime time.Duration
 
@@ -87,12 +86,12 @@ type Monitor struct {
 
 // GetMaxLag returns the longest time that a healthy chain takes for its next block, or for a receipt.
 func GetMaxLag(chain *protocol.Chain) time.Duration {
-	return chain.GetLatestEpoch().BlockInterval() + lagSlack
+	return chain.GetMaxBlockInterval() + lagSlack
 }
 
 // GetStallTimeout returns the time without a new head after which finality is stalled.
 func GetStallTimeout(chain *protocol.Chain) time.Duration {
-	return max(stallIntervalCount*chain.GetLatestEpoch().BlockInterval()+lagSlack, minStallTimeout)
+	return max(stallIntervalCount*chain.GetMaxBlockInterval()+lagSlack, minStallTimeout)
 }
 
 // NewMonitor returns the monitor of a node whose disk has startNumber as its latest final number.
@@ -100,7 +99,7 @@ func NewMonitor(options Options, startNumber uint64) *Monitor {
 	options.Directory = options.Directory.Bind(options.Chain)
 	now := options.Loop.Elapsed()
 	m := &Monitor{
-		options: options, stallTimeout: GetStallTimeout(options.Chain), startNumber: startNumber,
+		options: options, startNumber: startNumber,
 		number: startNumber, age: ageEstimator{maxLag: GetMaxLag(options.Chain), arrivalTime: now, timestamp: options.Loop.Now()}, tickTime: now,
 	}
 	m.lateness = NewLateness(options.Chain, options.Metrics, options.Logger, options.Loop.Elapsed)
@@ -137,7 +136,7 @@ func (m *Monitor) ObserveHead(header *protocol.Header) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if header.Number > m.number {
-		m.number = header.Number
+		m.number, m.age.maxLag = header.Number, GetMaxLag(m.options.Chain)
 		if m.describePause(m.options.Loop.Elapsed()) != "" {
 			m.lateness.discardWait()
 		}
@@ -209,14 +208,14 @@ func (m *Monitor) GetTimeSinceHead() time.Duration {
 }
 
 // IsStalled reports whether no new head has arrived for the stall timeout.
-func (m *Monitor) IsStalled() bool { return m.GetTimeSinceHead() > m.stallTimeout }
+func (m *Monitor) IsStalled() bool { return m.GetTimeSinceHead() > GetStallTimeout(m.options.Chain) }
 
 // IsHeadOld reports whether head is older than the stall timeout. Unlike IsStalled, it also counts the time before the
 // head arrived, and before the start.
 func (m *Monitor) IsHeadOld(head *protocol.Header) bool {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.age.getAge(m.options.Loop.Elapsed()) > m.stallTimeout || m.number == m.startNumber && m.options.Loop.Now().Sub(getTimestamp(head)) > m.stallTimeout
+	return m.age.getAge(m.options.Loop.Elapsed()) > GetStallTimeout(m.options.Chain) || m.number == m.startNumber && m.options.Loop.Now().Sub(getTimestamp(head)) > GetStallTimeout(m.options.Chain)
 }
 
 // GetPauseReason returns a reason while the loop is paused, and afterwards while the messages that it handles may
@@ -267,7 +266,7 @@ func (m *Monitor) describeClock(now time.Duration) string {
 }
 
 func (m *Monitor) describeStall(now time.Duration) string {
-	if now-m.age.arrivalTime <= m.stallTimeout {
+	if now-m.age.arrivalTime <= GetStallTimeout(m.options.Chain) {
 		return ""
 	}
 	progress := "has no sealed header"

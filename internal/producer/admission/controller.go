@@ -53,6 +53,9 @@ type Controller struct {
 	estimator     capacityEstimator
 	// retryLimit bounds the blocks from a proposal timeout until the next commit. It is 0 at other times.
 	retryLimit int
+	// minFee and fullBlockSize are the last arguments of Pool.SetMinFee and newCapacityEstimator.
+	minFee        uint64
+	fullBlockSize int
 
 	admittedTransfers, refusedTransfers, droppedTransfers prometheus.Counter
 }
@@ -79,7 +82,7 @@ func New(options Options) *Controller {
 	}
 	c := &Controller{
 		Options: options, Pool: mempool.New(poolConfig, options.Ledger, mempool.NewHead(&options.Ledger.Store.GetHead().Header)),
-		recipients: options.Producers, estimator: newCapacityEstimator(parameters, proposal.CountFullBlock(parameters)),
+		recipients:        options.Producers,
 		admittedTransfers: options.NewCounter("admitted_transfers", "Submitted transfers that entered the mempool."),
 		refusedTransfers:  options.NewCounter("refused_transfers", "Submitted transfers that were refused."),
 		droppedTransfers:  options.NewCounter("dropped_forwarded_transfers", "Forwarded transfers that were dropped before verification."),
@@ -123,9 +126,22 @@ func (c *Controller) HandleCommit(transferCount int, times BlockTimes) {
 
 // Tick updates the limit, the retry delay and the going fee that other goroutines read.
 func (c *Controller) Tick() {
+	c.applyEpochParameters()
 	c.retryDelay.Store(int64(c.estimator.getRetryDelay(c.Loop.Now())))
 	c.heldFee.observeFee(c.Pool.GetSuggestedFee(), c.Loop.Elapsed())
 	c.updateBacklog()
+}
+
+// applyEpochParameters follows a new configuration. A higher min_fee applies before any block in flight can need it.
+func (c *Controller) applyEpochParameters() {
+	epoch, lastNumber := c.GetCurrentEpoch(), c.Ledger.Store.GetHead().Header.Number+2*c.Chain.GetDepth()
+	if minFee := max(epoch.MinFee, c.Chain.GetEpoch(lastNumber).MinFee); minFee != c.minFee {
+		c.minFee = minFee
+		c.Pool.SetMinFee(minFee)
+	}
+	if fullBlockSize := proposal.CountFullBlock(&epoch.Parameters); epoch.BlockInterval() != c.estimator.interval || fullBlockSize != c.fullBlockSize {
+		c.estimator, c.fullBlockSize = newCapacityEstimator(&epoch.Parameters, fullBlockSize), fullBlockSize
+	}
 }
 
 // GetBlockLimit returns the most transfers to select.

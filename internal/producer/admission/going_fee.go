@@ -25,5 +25,5 @@ func (h *heldFee) observeFee(suggestedFee uint64, now time.Duration) {
 
 // GetGoingFee returns the lowest fee that is ahead of the recent congestion. It is safe for concurrent use.
 func (c *Controller) GetGoingFee() uint64 {
-	return max(c.GetCurrentEpoch().MinFee, c.Pool.GetSuggestedFee(), c.heldFee.fee.Load())
+	return max(c.GetSafeMinFee(), c.Pool.GetSuggestedFee(), c.heldFee.fee.Load())
 }

@@ -43,6 +43,8 @@ var (
 	ErrNonceConflict = errors.New("a different transfer with this nonce is pending")
 	// ErrExpired means that no future block can execute the transfer.
 	ErrExpired = errors.New("the transfer has expired")
+	// ErrLowFee does not wrap protocol.ErrInvalid, because an honest peer may be on the other side of a change of min_fee.
+	ErrLowFee = errors.New("is below min_fee")
 )
 
 type unfundedSponsorError struct{}
@@ -238,6 +240,9 @@ func (p *Pool) checkAccounts(entry *Entry, queue *senderQueue, account trie.Slot
 	}
 	if p.isExpired(transfer) {
 		return fmt.Errorf("%w: expiry %d, next block %d", ErrExpired, transfer.Expiry, p.head.Number+1)
+	}
+	if transfer.Fee < p.minFee {
+		return fmt.Errorf("fee %d %w %d", transfer.Fee, ErrLowFee, p.minFee)
 	}
 	if _, pending := queue.findNonce(transfer.Nonce); pending != nil {
 		if pending.ID == entry.ID {

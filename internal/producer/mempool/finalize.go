@@ -64,6 +64,16 @@ func (p *Pool) Reload(head Head) {
 	p.reloadAccounts(addresses)
 }
 
+// SetMinFee evicts and refuses the transfers with a lower fee. It visits every transfer, so call it only on a change.
+func (p *Pool) SetMinFee(minFee uint64) {
+	p.mutex.Lock()
+	defer p.unlock()
+	p.minFee = minFee
+	for _, summary := range slices.Clone(p.summaries) {
+		p.sweepQueue(summary.queue)
+	}
+}
+
 // reloadAccounts updates the queues of addresses, and then removes all unfunded sponsored, expired and timed-out transfers.
 func (p *Pool) reloadAccounts(addresses []protocol.Address) {
 	queues, accounts := p.readQueueAccounts(addresses)
@@ -162,7 +172,7 @@ func (p *Pool) isTimedOut(waitingSince Head) bool {
 	return blockCount >= maxWaitingBlocks && secondCount >= maxWaitingSeconds
 }
 
-// sweepQueue removes the queue's expired and timed-out transfers. It ignores a queue that is not in the pool.
+// sweepQueue removes the queue's expired, timed-out and underpaying transfers. It ignores a queue that is not in the pool.
 func (p *Pool) sweepQueue(queue *senderQueue) {
 	if len(queue.entries) == 0 {
 		return
@@ -173,7 +183,7 @@ func (p *Pool) sweepQueue(queue *senderQueue) {
 		switch {
 		case p.isExpired(&entry.Transfer):
 			p.expiredCount++
-		case !entry.isExecutable && p.isTimedOut(entry.waitingSince):
+		case entry.Transfer.Fee < p.minFee, !entry.isExecutable && p.isTimedOut(entry.waitingSince):
 			p.evictedCount++
 		default:
 			summary.includeEntry(&entry)

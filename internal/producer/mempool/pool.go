@@ -75,6 +75,8 @@ type Pool struct {
 	// recipientCounts is a counting filter of the executable transfers' recipients. Its length is a power of two.
 	recipientCounts []int32
 	nextSequence    uint64
+	// minFee is the argument of SetMinFee.
+	minFee uint64
 	// evictionIndex is the index in summaries at which evictCheapest resumes its search.
 	evictionIndex int
 	// lastSuggestedFee and overloadFee are from just before the last Finalize, when the pool was fullest. Fees below

@@ -244,3 +244,20 @@ func TestConcurrentSubmissionsAreEachFinalOnce(t *testing.T) {
 		t.Fatalf("%d final transfers, expected %d", finalCount, senderCount*nonceCount)
 	}
 }
+
+func TestHigherMinFeeEvictsAndRefusesLowerFees(t *testing.T) {
+	c := newChain(NewConfig(100), 2)
+	for nonce, fee := range []uint64{5, 4, 5} {
+		transfer := makeTransfer(0, 1, uint64(nonce))
+		transfer.Fee = fee
+		requireError(t, c.submit(transfer), nil)
+	}
+	c.pool.SetMinFee(5)
+	replacement := makeTransfer(0, 1, 1)
+	replacement.Fee = 4
+	requireError(t, c.submit(replacement), ErrLowFee)
+	requireCount(t, "transfers before the evicted one", len(c.finalize(t, 100)), 1)
+	replacement.Fee = 5
+	requireError(t, c.submit(replacement), nil)
+	requireCount(t, "transfers after the replacement", len(c.finalize(t, 100)), 2)
+}

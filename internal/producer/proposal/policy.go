@@ -48,6 +48,7 @@ type BlockInput struct {
 var (
 	errNotListed = errors.New("differs from the listed transfer at its index")
 	errSkipped   = errors.New("is skipped but not listed")
+	errLowFee    = errors.New("pays less than min_fee")
 	errOversized = errors.New("starts a payload that exceeds max_payload_size")
 )
 
@@ -87,6 +88,12 @@ func (HonestPolicy) ExecuteBlock(input BlockInput) (*state.Execution, error) {
 	for index := range input.Listed {
 		if input.Transfers[index] != input.Listed[index] {
 			return nil, &ledger.TransferError{Index: index, Err: errNotListed}
+		}
+	}
+	// The mempool may have verified a transfer under an earlier min_fee.
+	for index := listedCount; index < len(input.Transfers); index++ {
+		if input.Transfers[index].Fee < epoch.MinFee {
+			return nil, &ledger.TransferError{Index: index, Err: errLowFee}
 		}
 	}
 	// Payouts fail the stateless checks, and are valid only as listed transfers.

@@ -32,14 +32,19 @@ func NewEpochSettings(spec *protocol.Spec, duration time.Duration) *protocol.Epo
 func (n *Network) Migrate(last *Block, epochDuration time.Duration) *Network {
 	migrated, genesis, epoch := *n, *n.Genesis, n.Chain.GetGenesisEpoch()
 	configuration := genesis.Spec.NewFirstConfiguration(NewEpochSettings(&genesis.Spec, epochDuration))
-	message := protocol.BuildConfigurationMessage(n.Chain.ID, configuration.Hash())
 	stop := n.SignQuorum(epoch.BuildStopMessage(last.Header.Number, last.Header.Hash()), n.ListCheckers())
 	genesis.Migration = &protocol.Migration{
 		Last: *last.Certificate, Stops: []protocol.StopGroup{{LastNumber: last.Header.Number, FinalHash: last.Header.Hash(), Signers: stop.Signers}}, StopSignature: stop.Signature,
-		Configuration: protocol.SignedConfiguration{Configuration: *configuration, Quorum: n.SignQuorum(message, n.ListCheckers()), Seal: n.signWithShares(message)},
+		Configuration: *n.SignConfiguration(configuration),
 	}
 	migrated.Genesis, migrated.Chain = &genesis, requireValue(genesis.Open())
 	return &migrated
+}
+
+// SignConfiguration signs a configuration with the same producers by every key.
+func (n *Network) SignConfiguration(configuration *protocol.Configuration) *protocol.SignedConfiguration {
+	message := protocol.BuildConfigurationMessage(n.Chain.ID, configuration.Hash())
+	return &protocol.SignedConfiguration{Configuration: *configuration, Quorum: n.SignQuorum(message, n.ListCheckers()), Seal: n.signWithShares(message)}
 }
 
 // NewSponsoredTransfer is NewTransfer with a fee that the derived test account sponsor pays.

@@ -21,7 +21,8 @@ import (
 var errNoHostBond = errors.New("a deposit becomes a bond in the next epoch, and a repaid bond is deleted")
 
 func newStakeCommand() *cobra.Command {
-	group := newGroupCommand("stake", "Join and leave the pool of checkers, and inspect bonds", newStakeBondCommand(), newStakeStatusCommand(), newStakeExitCommand())
+	group := newGroupCommand("stake", "Join and leave the pool of checkers, inspect bonds, and change parameters",
+		newStakeBondCommand(), newStakeStatusCommand(), newStakeExitCommand(), newStakeProposeCommand(), newStakeApproveCommand(), newStakeApplyCommand())
 	group.PersistentPreRunE = rejectEmptyFlags
 	return group
 }

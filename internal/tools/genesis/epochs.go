@@ -79,17 +79,25 @@ func NewEpochSettings(spec *protocol.Spec, epochs EpochOptions, rewards RewardOp
 	for _, producer := range spec.Producers {
 		settings.PayoutAddresses = append(settings.PayoutAddresses, producer.NodeKey.Address())
 	}
-	for name, text := range rewards.PayoutAddresses {
-		index := slices.IndexFunc(spec.Producers, func(producer protocol.Producer) bool { return producer.Name == name })
+	if err := SetPayoutAddresses(&settings, spec.Producers, rewards.PayoutAddresses); err != nil {
+		return nil, err
+	}
+	return &settings, spec.CheckEpochSettings(&settings)
+}
+
+// SetPayoutAddresses applies the value of --payout-addresses to settings, which has an address for each of producers.
+func SetPayoutAddresses(settings *protocol.EpochSettings, producers []protocol.Producer, addresses map[string]string) error {
+	for name, text := range addresses {
+		index := slices.IndexFunc(producers, func(producer protocol.Producer) bool { return producer.Name == name })
 		if index < 0 {
-			return nil, fmt.Errorf("--payout-addresses names %q, which is no producer", name)
+			return fmt.Errorf("--payout-addresses names %q, which is no producer", name)
 		}
 		var err error
 		if settings.PayoutAddresses[index], err = protocol.ParseAddress(text); err != nil {
-			return nil, fmt.Errorf("--payout-addresses of %q: %w", name, err)
+			return fmt.Errorf("--payout-addresses of %q: %w", name, err)
 		}
 	}
-	return &settings, spec.CheckEpochSettings(&settings)
+	return nil
 }
 
 // epochDurationFlag is a positive whole number of milliseconds, or 0 until it is set.

@@ -3,7 +3,6 @@ package genesis
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/tools/dkg"
@@ -20,8 +19,8 @@ type Members struct {
 	MeshAddresses map[string]string
 }
 
-// LoadMembers reads the operators' identity files and the producers' ceremony confirmations in directory.
-func LoadMembers(directory string) (*Members, error) {
+// LoadProducers reads the producers' identity files and ceremony confirmations in directory. The result has no hosts.
+func LoadProducers(directory string) (*Members, error) {
 	ceremony, err := dkg.Open(directory)
 	if err != nil {
 		return nil, err
@@ -31,21 +30,35 @@ func LoadMembers(directory string) (*Members, error) {
 		return nil, err
 	}
 	members := &Members{SealKey: result.SealKey, MeshAddresses: map[string]string{}}
+	for index, producer := range ceremony.Producers {
+		members.Producers = append(members.Producers, protocol.Producer{Name: producer.Name, NodeKey: producer.NodeKey, SealShareKey: result.ShareKeys[index]})
+	}
+	members.addAddresses(ceremony.Producers)
+	return members, nil
+}
+
+// LoadMembers is LoadProducers with the hosts' identity files.
+func LoadMembers(directory string) (*Members, error) {
+	members, err := LoadProducers(directory)
+	if err != nil {
+		return nil, err
+	}
 	if _, members.Hosts, err = keys.LoadIdentities(directory); err != nil {
 		return nil, err
 	}
 	if len(members.Hosts) == 0 {
 		return nil, fmt.Errorf("%s has no identity file of a checker host", directory)
 	}
-	for index, producer := range ceremony.Producers {
-		members.Producers = append(members.Producers, protocol.Producer{Name: producer.Name, NodeKey: producer.NodeKey, SealShareKey: result.ShareKeys[index]})
-	}
-	for _, identity := range slices.Concat(ceremony.Producers, members.Hosts) {
+	members.addAddresses(members.Hosts)
+	return members, nil
+}
+
+func (m *Members) addAddresses(identities []*keys.Identity) {
+	for _, identity := range identities {
 		if identity.MeshAddress != "" { // A host without one is a leaf.
-			members.MeshAddresses[identity.Name] = identity.MeshAddress
+			m.MeshAddresses[identity.Name] = identity.MeshAddress
 		}
 	}
-	return members, nil
 }
 
 // ListNodes returns the producers and then the hosts.
