@@ -1,11 +1,14 @@
 package main
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 func TestWalletsAndAuditsFollowEpochsThatPayRewards(t *testing.T) {
@@ -33,6 +36,14 @@ func TestWalletsAndAuditsFollowEpochsThatPayRewards(t *testing.T) {
 		t.Errorf("bond 0 is %+v and its owner has %+v, expected a full active bond and %d for each of %d bonds", bond, *stake.Earnings, reward, count)
 	}
 	requireRefusal(t, "has no bond 99999", strings.Fields("stake status --dir network --bond 99999")...)
+	requireRefusal(t, "bond 0 belongs to", strings.Fields("stake exit --dir network --bond 0 --test-account 0")...)
+	requireRefusal(t, "expected those of a checker", strings.Fields("stake bond --dir network --test-account 0 --node-dir network/producer-0")...)
+	requireRefusal(t, "changes nothing", strings.Fields("stake propose --dir network --proposal same.json --bond-amount 10")...)
+	forgedExit := protocol.NewExitNotice(protocol.Hash{}, 0, protocol.DeriveTestAccountKey(0))
+	err := client.NewEndpoint(manifest.Nodes[0].APIURL, nil).SubmitNotices(t.Context(), []protocol.Notice{*forgedExit})
+	if refusal, isRefusal := errors.AsType[*api.Error](err); !isRefusal || refusal.Code != api.CodeInvalidNotice {
+		t.Errorf("a forged exit gives %v, expected %s", err, api.CodeInvalidNotice)
+	}
 
 	send("new.bin")
 	offline := " --genesis network/genesis.json --state-dir merchant"

@@ -115,29 +115,39 @@ func changeParametersTwice(ctx context.Context, r *Run) error {
 	return err
 }
 
-// changeParameters runs the commands of the operators, and returns once blocks have the new interval.
-func (r *Run) changeParameters(ctx context.Context, name string, interval time.Duration, flags ...string) error {
+func (r *Run) listNodeDirectories(peers []wire.Peer) (directories []string) {
+	for _, peer := range peers {
+		directories = append(directories, filepath.Dir(r.getConfigPath(peer)))
+	}
+	return directories
+}
+
+// changeConfiguration runs the operators' commands, with flags for 'stake propose', and returns once a final block has the result.
+func (r *Run) changeConfiguration(ctx context.Context, name string, signerDirectories []string, flags ...string) error {
 	proposal := []string{"--proposal", filepath.Join(r.Directory, name+".json")}
 	approvals, sequence := []string{"--approvals", filepath.Join(r.Directory, name+"-approvals")}, r.Chain.GetLatestEpoch().Configuration.Sequence+1
-	if err := r.runStakeCommand(ctx, nil, name, slices.Concat([]string{"propose", "--block-interval", interval.String()}, proposal, flags)...); err != nil {
-		return err
+	commands := [][]string{slices.Concat([]string{"propose"}, proposal, flags)}
+	for _, directory := range signerDirectories {
+		commands = append(commands, slices.Concat([]string{"approve", "--node-dir", directory}, proposal, approvals))
 	}
-	err := runForEach(r.listAllNodes()[:int(r.Size.ProducerCount)+int(r.Size.HostCount)], func(peer wire.Peer) error {
-		return r.runStakeCommand(ctx, nil, fmt.Sprint(peer), slices.Concat([]string{"approve", "--node-dir", filepath.Dir(r.getConfigPath(peer))}, proposal, approvals)...)
-	})
-	if err != nil {
-		return err
+	for _, command := range append(commands, slices.Concat([]string{"apply"}, proposal, approvals)) {
+		if err := r.runStakeCommand(ctx, nil, name, command...); err != nil {
+			return err
+		}
 	}
-	if err := r.runStakeCommand(ctx, nil, name, slices.Concat([]string{"apply"}, proposal, approvals)...); err != nil {
-		return err
-	}
-	if err := WaitUntil(ctx, "the configuration "+name, func() bool { return r.getFinalEpoch().Configuration.Sequence == sequence }); err != nil {
+	return WaitUntil(ctx, "the configuration "+name, func() bool { return r.getFinalEpoch().Configuration.Sequence == sequence })
+}
+
+// changeParameters returns once blocks have the new interval.
+func (r *Run) changeParameters(ctx context.Context, name string, interval time.Duration, flags ...string) error {
+	signers := r.listNodeDirectories(slices.Concat(r.ListProducers(), r.ListHonestHosts()))
+	if err := r.changeConfiguration(ctx, name, signers, append(flags, "--block-interval", interval.String())...); err != nil {
 		return err
 	}
 	// A busy machine can only lengthen a gap, so the shortest one shows the interval.
 	const minGapCount = 8
 	firstNumber, shortest := r.getFinalEpoch().FirstNumber, time.Duration(math.MaxInt64)
-	err = WaitUntil(ctx, "a gap of "+interval.String(), func() bool {
+	err := WaitUntil(ctx, "a gap of "+interval.String(), func() bool {
 		blocks := r.Observer.ListBlocks(firstNumber)
 		for index := 1; index < len(blocks); index++ {
 			shortest = min(shortest, time.Duration(blocks[index].Header.TimestampMS-blocks[index-1].Header.TimestampMS)*time.Millisecond)

@@ -42,9 +42,14 @@ func executePoolChurn(ctx context.Context, r *Run) error {
 	// The dead host is an uplink of every leaf. The exiting one has the pool index 0, so its exit shifts every other.
 	firstNumber, hosts, founders := r.Observer.GetLatestNumber(), r.ListHonestHosts(), r.Chain.GetGenesisEpoch().Hosts
 	exitingKey, deadKey := founders[0].NodeKey, founders[1].NodeKey
+	if err := r.waitForGateway(ctx, 0); err != nil {
+		return err
+	}
 	r.AllowExit(hosts[1])
-	err = errors.Join(r.Network.KillNode(int(hosts[1])), r.runStakeCommand(ctx, nil, "founder", "exit", "--node-dir", filepath.Dir(r.getConfigPath(hosts[0]))))
-	if err := errors.Join(err, expectWrongDepositCostsItsFee(ctx, r, reader), runNewcomer(ctx, r, reader)); err != nil {
+	// This exit reaches only a gateway.
+	_, err = RunCommand(ctx, "stake", "exit", "--node-dir", filepath.Dir(r.getConfigPath(hosts[0])),
+		"--genesis", r.GenesisPath, "--endpoints", r.gatewayURLs[0], "--state-dir", filepath.Join(r.Directory, "wallet-founder"))
+	if err := errors.Join(err, r.Network.KillNode(int(hosts[1])), expectWrongDepositCostsItsFee(ctx, r, reader), runNewcomer(ctx, r, reader)); err != nil {
 		return err
 	}
 	bonds, err := r.waitForBonds(ctx, reader, "the removal of both founders", func(bonds *client.Bonds) bool {

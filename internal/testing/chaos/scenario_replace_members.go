@@ -12,11 +12,9 @@ import (
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/tools/dkg"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/keys"
 	"github.com/sitarapay/bucketchain/protocol"
-	"github.com/sitarapay/bucketchain/protocol/bls"
 )
 
 func init() {
@@ -47,10 +45,6 @@ func init() {
 const replacedHostCount = 4
 
 func executeReplaceProducer(ctx context.Context, r *Run) error {
-	reader, err := r.openClient(ctx, r.Endpoints...)
-	if err != nil {
-		return err
-	}
 	joiner, err := r.startNewNode(ctx, "producer-new", api.RoleProducer, true,
 		"--set", config.FormatAssignment("genesis_file", r.GenesisPath),
 		"--set", config.FormatAssignment("accounts_file", filepath.Join(r.Directory, genesis.AccountsFileName)),
@@ -64,14 +58,12 @@ func executeReplaceProducer(ctx context.Context, r *Run) error {
 	for _, peer := range founders[1:] {
 		keysPaths = append(keysPaths, r.getKeysPath(peer))
 	}
-	signed, err := r.signProducerChange(ctx, keysPaths)
-	if err != nil {
+	ceremony := filepath.Join(r.Directory, "ceremony")
+	if err := runCeremony(ctx, ceremony, keysPaths); err != nil {
 		return err
 	}
-	if _, err := reader.SubmitNotices(ctx, []protocol.Notice{{Kind: protocol.NoticeConfiguration, Configuration: *signed}}); err != nil {
-		return err
-	}
-	if err := WaitUntil(ctx, "a final block of the new producers", func() bool { return r.getFinalEpoch().Configuration.Sequence == signed.Configuration.Sequence }); err != nil {
+	signers := append(r.listNodeDirectories(slices.Concat(founders[1:], r.ListHonestHosts())), joiner.directory)
+	if err := r.changeConfiguration(ctx, "producers", signers, "--producers", ceremony); err != nil {
 		return err
 	}
 	if err := r.waitForNewNode(ctx, joiner); err != nil {
@@ -104,12 +96,10 @@ func executeReplaceProducer(ctx context.Context, r *Run) error {
 	return r.waitForGateway(ctx, 0)
 }
 
-// signProducerChange runs a ceremony among the producers with keysPaths. It returns the latest configuration with those
-// producers, signed by every checker.
-func (r *Run) signProducerChange(ctx context.Context, keysPaths []string) (*protocol.SignedConfiguration, error) {
-	directory, privateKeys := filepath.Join(r.Directory, "ceremony"), map[string]*keys.Private{}
+// runCeremony generates a new seal key in directory among the producers with keysPaths, which keep their old shares.
+func runCeremony(ctx context.Context, directory string, keysPaths []string) error {
 	if err := os.Mkdir(directory, 0o755); err != nil {
-		return nil, err
+		return err
 	}
 	for _, path := range keysPaths {
 		private, err := keys.LoadPrivate(path)
@@ -117,63 +107,17 @@ func (r *Run) signProducerChange(ctx context.Context, keysPaths []string) (*prot
 			_, err = private.DeriveIdentity("localhost:1").Create(directory)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
 	for _, arguments := range [][]string{{"dkg", "deal"}, {"dkg", "finish", "--keep-shares"}} {
 		for _, path := range keysPaths {
 			if _, err := RunCommand(ctx, append(arguments, "--keys", path, "--public", directory)...); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	for _, path := range keysPaths {
-		private, err := keys.LoadPrivate(path)
-		if err != nil {
-			return nil, err
-		}
-		privateKeys[private.Name] = private
-	}
-	ceremony, err := dkg.Open(directory)
-	if err != nil {
-		return nil, err
-	}
-	result, err := ceremony.LoadResult()
-	if err != nil {
-		return nil, err
-	}
-	epoch := r.Chain.GetLatestEpoch()
-	signed := &protocol.SignedConfiguration{Configuration: *epoch.Configuration}
-	next := &signed.Configuration
-	next.Sequence, next.SealKey, next.Producers = next.Sequence+1, result.SealKey, nil
-	for index, identity := range ceremony.Producers {
-		producer := protocol.Producer{Name: identity.Name, NodeKey: identity.NodeKey, SealShareKey: result.ShareKeys[index]}
-		next.Producers = append(next.Producers, protocol.PaidProducer{Producer: producer, PayoutAddress: identity.NodeKey.Address()})
-	}
-	message := protocol.BuildConfigurationMessage(r.Chain.ID, next.Hash())
-	var indexes []int
-	var shares []*bls.Point
-	for index, producer := range next.Producers {
-		share, err := bls.ParsePoint(privateKeys[producer.Name].FindSealShare(producer.SealShareKey).Sign(message))
-		if err != nil {
-			return nil, err
-		}
-		indexes, shares = append(indexes, index), append(shares, share)
-	}
-	var checkerKeys []*bls.SecretKey
-	for _, peer := range r.ListHonestHosts() {
-		private, err := keys.LoadPrivate(r.getKeysPath(peer))
-		if err != nil {
-			return nil, err
-		}
-		checkerKeys = append(checkerKeys, private.CheckerKeys...)
-	}
-	signed.Seal, signed.Quorum.Signature = bls.CombineSignatures(indexes, shares).Bytes(), bls.SumSecretKeys(checkerKeys).Sign(message)
-	signed.Quorum.Signers = protocol.NewBitmap(int(epoch.CheckerCount))
-	for checker := range epoch.CheckerCount {
-		signed.Quorum.Signers.Set(checker)
-	}
-	return signed, nil
+	return nil
 }
 
 func executeReplacePool(ctx context.Context, r *Run) error {
