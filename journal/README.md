@@ -85,9 +85,10 @@ Each entry records one design decision: the problem, the options that were tried
 
 - [Decisions for protocol version 3](version-3-decisions.md)
 - [Review of protocol version 3](version-3-review.md)
-- [Protocol version 3: the rules that no node runs yet](version-3-specification.md)
+- [Protocol version 3: the unbuilt rule, and the naive versions](version-3-specification.md)
 - [Seams for epochs and for aggregating hosts](epoch-seams.md)
 - [Switching epochs on running nodes](epoch-switch.md)
+- [Notices: joining, leaving and forfeits](notices.md)
 - [Running version 3, and migrating to it](migration.md)
 - [The successor of a chain with stakes](successor-with-stakes.md)
 - [Epochs in the phone client](phone-epochs.md)
