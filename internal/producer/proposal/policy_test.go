@@ -1,9 +1,11 @@
 package proposal
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
+	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -24,5 +26,15 @@ func TestSmallBlocksUseFewBucketsWithinTheirCapacity(t *testing.T) {
 		if actual := (HonestPolicy{}).CutBuckets(epoch, make([]protocol.Transfer, test.transferCount)); !slices.Equal(actual, test.expected) {
 			t.Errorf("%+v: the end indexes are %v", test, actual)
 		}
+	}
+}
+
+func TestVerifiedTransferBelowARaisedMinFeeIsInvalid(t *testing.T) {
+	var input BlockInput
+	input.Epoch = &protocol.Epoch{Parameters: protocol.NewDefaultParameters()}
+	input.Epoch.MinFee, input.Transfers = 5, []protocol.Transfer{{Fee: 5}, {Fee: 4}}
+	_, err := HonestPolicy{}.ExecuteBlock(input)
+	if invalid, isInvalid := errors.AsType[*ledger.TransferError](err); !isInvalid || invalid.Index != 1 || !errors.Is(invalid.Err, errLowFee) {
+		t.Errorf("the error is %v, expected that transaction 1 %v", err, errLowFee)
 	}
 }
