@@ -158,4 +158,6 @@ type AddressBook struct {
 	Pinned []string `json:"pinned,omitempty"`
 	// Peers maps node names to mesh addresses. A host without one is a leaf.
 	Peers map[string]string `json:"peers"`
+	// LaterProducers maps the node keys of producers that the genesis lacks to mesh addresses.
+	LaterProducers map[protocol.PublicKey]string `json:"later_producers,omitempty"`
 }

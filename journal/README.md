@@ -89,6 +89,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Seams for epochs and for aggregating hosts](epoch-seams.md)
 - [Switching epochs on running nodes](epoch-switch.md)
 - [Notices: joining, leaving and forfeits](notices.md)
+- [Following members that change](changing-members.md)
 - [Running version 3, and migrating to it](migration.md)
 - [The successor of a chain with stakes](successor-with-stakes.md)
 - [Epochs in the phone client](phone-epochs.md)

@@ -54,28 +54,4 @@ That shows no growth, and is too noisy to show a gain. The other commits add a s
 
 Proof listings carry sequence numbers from an unseeded generator, so their digests differ between two runs of one seed. The handle test omits them.
 
-## What still assumes fixed members
-
-Nodes [switch epochs](epoch-switch.md), but every epoch so far has the pool, the producers and the parameters of the genesis. `epochs.Follower` stops a node at a record that changes any.
-These places must change first.
-
-| Place | Assumption |
-|---|---|
-| `Directory.resolveEpoch` | An epoch that a running node gains has the previous one's handles. `Environment.Hosts`, `Producers`, the overlay, the transport and slices indexed by handle are sized at the start |
-| `Environment.Producers` | It holds all epochs' producers. `liveness` and `chaintime` count quorums over it |
-| `epochstore` | An epoch whose state is skipped or pruned has hosts only if its pool equals the previous one. A rebuild of its blocks needs them |
-| `verification.Queue` | A valid seal is remembered without its epoch. `blocks.Table` opens a header again in its parent's child's epoch, and does not verify the seal there |
-| `producer`, `gateway`'s executor, `gossip` | They verify a seal or evidence of an unknown epoch under the latest one, and blame the sender if it fails |
-| `signer`, `node.Member`, the roles' `Index` | Checker keys and the own index are those of the genesis. Stored limits of stop statements name hosts by genesis index (`getLimitEpoch`) |
-| `survey.Coordinator`, `recovery.Surveyor` | Survey messages name no epoch. `recovery.Guard` itself queries again when the pool changes |
-| `certification.Certifier.epoch`, `participation` | Responsiveness and counters use the host indexes of the start, and would panic on a later member. A vote for an unknown header is checked in the current epoch |
-| `agreement.Log` | Records name no number, so the last one is authenticated in the current epoch |
-| `sealing.Options.HasSentBadShare`, heartbeats' `LateProducers`, `PredictLeader` | Producer indexes carry over between instances |
-| `gossip` | Double votes and budgets are keyed by index, not by key |
-| `router`, `survey.Schedule` | Envelopes and the schedule name nodes by genesis position |
-| `gateway/upstream` | Upstreams take the handles after the genesis members |
-| `health`, `query.AgeGuard`, `blockstore`, `records`, admission's sizes, the voter's budgets | Durations and sizes come from the latest or current epoch, most of them once at the start |
-| `client`, `bench`, `httpserver/waiting.go` | The minimum fee and the interval are the latest epoch's, which may not have begun |
-| `audit`'s findings, `succession` | Checkers and hosts have their genesis indexes. An epoch from its proof alone has no hosts once the pool has changed |
-
-These mean the genesis and can stay: the genesis header and its checks, `keys`, `devnet`, `genesis`, and the served genesis file.
+Nodes now [follow members that change](changing-members.md).

@@ -26,8 +26,7 @@ every table that is keyed by the epoch. A recovering host likewise queries again
 **Voids.** A void certificate names a height and no number. `findVoidEpoch` tried each epoch, which would let either pool void a block near a boundary.
 It now takes the epoch from the parent, or from the height if all numbers that the height allows are in one epoch. Otherwise the certificate waits.
 
-**No changes of members yet.** Hosts approve no update with a set bit or a configuration, and a node stops at a record that changes the pool, the producers or the parameters.
-[The remaining assumptions](epoch-seams.md#what-still-assumes-fixed-members) must go first.
+**Changes of members** came [later](changing-members.md).
 
 ## Wrong guesses
 

@@ -1,16 +1,20 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/router"
 	"github.com/sitarapay/bucketchain/internal/p2p/transport"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// openMesh sets addressBook, announcements, network, overlay and router, and returns the count of file descriptors that the mesh needs.
+// openMesh sets getAddressBook, announcements, network, overlay and router, and returns the count of file descriptors that the mesh needs.
 func (p *process) openMesh(ctx context.Context) (socketCount int, err error) {
 	book, err := p.loadAddressBook(ctx)
 	if err != nil {
@@ -38,7 +42,7 @@ func (p *process) openMesh(ctx context.Context) (socketCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	p.network, p.addressBook = mesh, (*api.AddressBook)(book)
+	p.network, p.getAddressBook = mesh, p.followAddressBook(book, listed)
 	if p.overlay != nil {
 		p.router = router.New(router.Options{
 			Chain: p.Chain, Directory: p.Directory, Self: p.getPeer(), Key: p.Keys.NodeKey, Overlay: p.overlay, Loop: p.loop,
@@ -47,6 +51,23 @@ func (p *process) openMesh(ctx context.Context) (socketCount int, err error) {
 	}
 	registerMeshMetrics(p.registry, mesh)
 	return mesh.CountSockets(), nil
+}
+
+// followAddressBook returns the getter of the served book, whose result is the same pointer until the overlay changes.
+func (p *process) followAddressBook(book *config.AddressBook, listed map[protocol.PublicKey]string) func() *api.AddressBook {
+	var mutex sync.Mutex
+	var served *config.AddressBook
+	var servedRevision uint64
+	return func() *api.AddressBook {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if revision := p.overlay.GetRevision(); served == nil || revision != servedRevision {
+			served, servedRevision = book.ForCurrentMembers(p.Directory, func(key protocol.PublicKey) string {
+				return cmp.Or(p.announcements.GetAddress(key), listed[key])
+			}), revision
+		}
+		return (*api.AddressBook)(served)
+	}
 }
 
 func (p *process) isLeaf() bool { return p.overlay != nil && p.overlay.IsLeaf(p.getPeer()) }

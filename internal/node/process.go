@@ -56,9 +56,9 @@ type process struct {
 	router   *router.Router
 	registry *prometheus.Registry
 
-	// addressBook and announcements are nil on a gateway.
-	addressBook   *api.AddressBook
-	announcements *addresses.Gossip
+	// getAddressBook and announcements are nil on a gateway.
+	getAddressBook func() *api.AddressBook
+	announcements  *addresses.Gossip
 
 	apiListener, profilingListener net.Listener
 	// serveBackups is nil on a host.

@@ -68,7 +68,7 @@ func (p *process) serve(ctx context.Context, isGraceful func() bool) error {
 		settings.MaxConnections = p.descriptors.api
 		p.logger.Warn("the limit on open files lowers http.max_connections", "limit", p.descriptors.limit, "max_connections", settings.MaxConnections)
 	}
-	served.Chain, served.Genesis, served.PossessionProofs, served.Records, served.AddressBook = p.Chain, p.Genesis, p.PossessionProofs, p.records, p.addressBook
+	served.Chain, served.Genesis, served.PossessionProofs, served.Records, served.GetAddressBook = p.Chain, p.Genesis, p.PossessionProofs, p.records, p.getAddressBook
 	served.Metrics, served.Logger, served.Settings, served.Root = p.registry, p.logger, settings, explorer.NewHandler()
 	if prover := p.openGenesisProver(); prover != nil {
 		served.Node = genesisProvingService{served.Node.(service.Producer), prover}

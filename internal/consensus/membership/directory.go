@@ -124,6 +124,21 @@ func (d *Directory) AddMember(member Member) wire.Peer {
 	return d.updateRoster(func(r *roster) { r.putMember(member) }).peers[member.Key]
 }
 
+// AddLaterProducers admits each unknown key as a producer until an epoch has it. So a node whose epochs name only replaced
+// producers can connect, and fetch the next ones. No signature of such a key counts before its epoch.
+func (d *Directory) AddLaterProducers(keys []protocol.PublicKey) {
+	if len(keys) == 0 || !d.CanChange() {
+		return
+	}
+	d.updateRoster(func(r *roster) {
+		for _, key := range keys {
+			if _, exists := r.peers[key]; !exists {
+				r.laterProducers = append(r.laterProducers, r.putMember(Member{Key: key, Role: RoleProducer, Name: protocol.FormatHostName(key)}))
+			}
+		}
+	})
+}
+
 // GetRevision returns a value that increases with each change of the directory.
 func (d *Directory) GetRevision() uint64 { return d.getRoster().revision }
 

@@ -20,6 +20,8 @@ type roster struct {
 	revision uint64
 	members  []Member
 	peers    map[protocol.PublicKey]wire.Peer
+	// laterProducers holds the arguments of AddLaterProducers.
+	laterProducers []wire.Peer
 	// epochs is indexed by protocol.Epoch.Index.
 	epochs []*Epoch
 
@@ -35,7 +37,7 @@ func newRoster() *roster { return &roster{peers: map[protocol.PublicKey]wire.Pee
 
 // copyHandles returns a roster with only the members of r.
 func (r *roster) copyHandles() *roster {
-	return &roster{members: slices.Clone(r.members), peers: maps.Clone(r.peers)}
+	return &roster{members: slices.Clone(r.members), peers: maps.Clone(r.peers), laterProducers: slices.Clip(r.laterProducers)}
 }
 
 // putMember returns the handle of member, whose description replaces any earlier one.
@@ -94,7 +96,12 @@ func (r *roster) addEpochs(epochs []*protocol.Epoch) {
 		}
 		r.admitJoinedBonds(epoch)
 	}
-	r.assignProducerIDs()
+	joined := r.assignProducerIDs()
+	for _, peer := range r.laterProducers {
+		if r.members[peer].Role == RoleProducer && !slices.Contains(joined, peer) {
+			r.admitPeer(peer)
+		}
+	}
 }
 
 func (r *roster) bindEpoch(epoch *protocol.Epoch) *Epoch {
@@ -125,9 +132,8 @@ func (r *roster) admitJoinedBonds(epoch *Epoch) {
 	}
 }
 
-// assignProducerIDs depends only on the epoch records, which every node keeps.
-func (r *roster) assignProducerIDs() {
-	var joined []wire.Peer
+// assignProducerIDs depends only on the epoch records, which every node keeps. It returns the producers that the genesis lacks.
+func (r *roster) assignProducerIDs() (joined []wire.Peer) {
 	for _, epoch := range r.epochs {
 		if epoch.Base != epoch {
 			continue
@@ -143,4 +149,5 @@ func (r *roster) assignProducerIDs() {
 			r.joinedPeers[id], r.joinedIDs[peer] = peer, id
 		}
 	}
+	return joined
 }

@@ -101,3 +101,15 @@ func TestMeshHostThatHasLeftIsNoUplink(t *testing.T) {
 		t.Errorf("the uplinks are %v, expected only producers", uplinks)
 	}
 }
+
+func TestLaterProducerOfTheAddressBookIsAnUplinkWithoutAnIndex(t *testing.T) {
+	changes, key := newPoolChanges(), protocol.PublicKey{1}
+	directory := NewChainDirectory(changes.Live)
+	directory.AddLaterProducers([]protocol.PublicKey{key, directory.GetMember(firstHost).Key})
+	changes.AddEpoch(changes.CopyBonds())
+	producer, _ := directory.FindPeer(key)
+	overlay := directory.NewOverlay(func(peer wire.Peer) bool { return peer == producer }, nil)
+	if overlay.GetUplinks(firstHost)[0] != producer || directory.GetLatestEpoch().IsProducer(producer) || directory.IsProducer(firstHost) {
+		t.Errorf("the uplinks are %v, expected %d; or a role has changed", overlay.GetUplinks(firstHost), producer)
+	}
+}

@@ -15,8 +15,9 @@ import (
 
 // AddressBook is the content of peers.toml.
 type AddressBook struct {
-	Pinned []string          `toml:"pinned,omitempty" comment:"Trusted hosts with an address. Every leaf connects to one of them."`
-	Peers  map[string]string `toml:"peers" comment:"Each node's mesh address by name. A host with an empty address or no entry is a leaf, which accepts no connection."`
+	Pinned         []string                      `toml:"pinned,omitempty" comment:"Trusted hosts with an address. Every leaf connects to one of them."`
+	Peers          map[string]string             `toml:"peers" comment:"Each node's mesh address by name. A host with an empty address or no entry is a leaf, which accepts no connection."`
+	LaterProducers map[protocol.PublicKey]string `toml:"later_producers,omitempty" comment:"The mesh addresses of producers that the genesis lacks, by node key. A node needs them only if it cannot reach a founder."`
 }
 
 type peersFile struct {
@@ -68,6 +69,14 @@ func (b *AddressBook) Validate(members []membership.Member) error {
 	if len(unmatched) > 0 {
 		return fmt.Errorf("the genesis has no nodes named %q", slices.Sorted(maps.Keys(unmatched)))
 	}
+	if len(b.LaterProducers) > protocol.MaxProducerCount {
+		return fmt.Errorf("later_producers has %d entries, expected at most %d", len(b.LaterProducers), protocol.MaxProducerCount)
+	}
+	for key, address := range b.LaterProducers {
+		if err := CheckMeshAddress(address); err != nil {
+			return fmt.Errorf("later producer %x: %w", key, err)
+		}
+	}
 	for _, name := range b.Pinned {
 		if !isMeshHost[name] {
 			return fmt.Errorf("pinned has %q, expected only hosts with an address", name)
@@ -76,17 +85,40 @@ func (b *AddressBook) Validate(members []membership.Member) error {
 	return nil
 }
 
-// Resolve returns the address of each node key that has one, and the pinned hosts.
+// Resolve returns the address of each node key that has one, and the pinned hosts. It adds the later producers to directory.
 func (b *AddressBook) Resolve(directory *membership.Directory) (listed map[protocol.PublicKey]string, pinnedHosts []wire.Peer) {
 	listed = map[protocol.PublicKey]string{}
+	directory.AddLaterProducers(slices.Collect(maps.Keys(b.LaterProducers)))
 	for peer := range wire.Peer(directory.CountMembers()) {
-		if member := directory.GetMember(peer); b.Peers[member.Name] != "" {
+		if member := directory.GetMember(peer); member.Role == membership.RoleProducer && b.LaterProducers[member.Key] != "" {
+			listed[member.Key] = b.LaterProducers[member.Key]
+		} else if b.Peers[member.Name] != "" && directory.GetGenesisEpoch().GetPosition(peer) >= 0 {
 			if listed[member.Key] = b.Peers[member.Name]; slices.Contains(b.Pinned, member.Name) {
 				pinnedHosts = append(pinnedHosts, peer)
 			}
 		}
 	}
 	return listed, pinnedHosts
+}
+
+// ForCurrentMembers returns the book that lets a node with only the genesis reach the admitted nodes of directory: it has
+// no address of a founder that has left, and has the later producers. getAddress returns "" for a node without one.
+func (b *AddressBook) ForCurrentMembers(directory *membership.Directory, getAddress func(protocol.PublicKey) string) *AddressBook {
+	current, genesis := &AddressBook{Pinned: slices.Clone(b.Pinned), Peers: maps.Clone(b.Peers)}, directory.GetGenesisEpoch()
+	for _, peer := range genesis.ListPeers() {
+		if name := directory.GetMember(peer).Name; b.Peers[name] != "" && !directory.IsAdmitted(peer) {
+			current.Peers[name], current.Pinned = "", slices.DeleteFunc(current.Pinned, func(pinned string) bool { return pinned == name })
+		}
+	}
+	for _, peer := range directory.GetLatestEpoch().ProducerPeers {
+		if key := directory.GetMember(peer).Key; genesis.GetPosition(peer) < 0 && getAddress(key) != "" {
+			if current.LaterProducers == nil {
+				current.LaterProducers = map[protocol.PublicKey]string{}
+			}
+			current.LaterProducers[key] = getAddress(key)
+		}
+	}
+	return current
 }
 
 // Save atomically writes b to path.

@@ -21,6 +21,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/platform/timing"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const (
@@ -121,7 +122,13 @@ type entry struct {
 	isPinned bool
 }
 
-func indexEntries(book *config.AddressBook) map[string]entry {
+// indexedBook is an address book with the entry of each name.
+type indexedBook struct {
+	*config.AddressBook
+	entries map[string]entry
+}
+
+func indexBook(book *config.AddressBook) indexedBook {
 	entries := map[string]entry{}
 	for name, address := range book.Peers {
 		entries[name] = entry{address: address}
@@ -129,37 +136,51 @@ func indexEntries(book *config.AddressBook) map[string]entry {
 	for _, name := range book.Pinned {
 		entries[name] = entry{address: book.Peers[name], isPinned: true}
 	}
-	return entries
+	return indexedBook{book, entries}
+}
+
+// electValue returns the result of getValue with the most votes, and whether the voters differ. A tie goes to the earliest candidate.
+func electValue[B any, V comparable](voters, candidates []B, getValue func(B) V) (elected V, isDisputed bool) {
+	voteCounts := map[V]int{}
+	for _, voter := range voters {
+		voteCounts[getValue(voter)]++
+	}
+	return getValue(slices.MaxFunc(candidates, func(a, b B) int { return voteCounts[getValue(a)] - voteCounts[getValue(b)] })), len(voteCounts) > 1
 }
 
 // mergeBooks gives each node the entry with the most votes. A seed whose book is nil votes for o.Stored.
 // A tie goes to o.Stored, and then to the earliest seed.
 func (o *Options) mergeBooks(books []*config.AddressBook) *config.AddressBook {
-	var voters []map[string]entry
+	var voters []indexedBook
 	for _, book := range books {
 		if book = cmp.Or(book, o.Stored); book != nil {
-			voters = append(voters, indexEntries(book))
+			voters = append(voters, indexBook(book))
 		}
 	}
 	candidates := voters
 	if o.Stored != nil {
-		candidates = append([]map[string]entry{indexEntries(o.Stored)}, voters...)
+		candidates = append([]indexedBook{indexBook(o.Stored)}, voters...)
 	}
 	merged, disputedCount := &config.AddressBook{Peers: map[string]string{}}, 0
 	for _, member := range o.Members {
-		name, voteCounts := member.Name, map[entry]int{}
-		for _, voter := range voters {
-			voteCounts[voter[name]]++
-		}
-		if len(voteCounts) > 1 {
+		selected, isDisputed := electValue(voters, candidates, func(book indexedBook) entry { return book.entries[member.Name] })
+		if isDisputed {
 			disputedCount++
 		}
-		selected := slices.MaxFunc(candidates, func(a, b map[string]entry) int { return voteCounts[a[name]] - voteCounts[b[name]] })[name]
 		if selected.address != "" || member.Role == membership.RoleProducer {
-			merged.Peers[name] = selected.address
+			merged.Peers[member.Name] = selected.address
 		}
 		if selected.isPinned {
-			merged.Pinned = append(merged.Pinned, name)
+			merged.Pinned = append(merged.Pinned, member.Name)
+		}
+	}
+	laterProducers := map[protocol.PublicKey]string{}
+	for _, voter := range voters {
+		for key := range voter.LaterProducers {
+			address, _ := electValue(voters, candidates, func(book indexedBook) string { return book.LaterProducers[key] })
+			if address != "" && len(laterProducers) < protocol.MaxProducerCount {
+				laterProducers[key], merged.LaterProducers = address, laterProducers
+			}
 		}
 	}
 	if disputedCount > 0 {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/node/config"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // Response bodies. A seed with silentBody never answers.
@@ -23,10 +24,13 @@ const (
 	meshBody    = `{"peers": {"p": "p:1", "self": "x:1"}}`
 	invalidBody = `{"peers": {"unknown": "x:1"}}`
 	silentBody  = ""
+	// Its producer has the node key 0.
+	laterBody = `{"peers": {"p": ""}, "later_producers": {"0000000000000000000000000000000000000000000000000000000000000000": "q:1"}}`
 )
 
 var (
 	currentBook = &config.AddressBook{Pinned: []string{"h"}, Peers: map[string]string{"p": "p:1", "h": "h:2"}}
+	laterBook   = &config.AddressBook{Peers: map[string]string{"p": ""}, LaterProducers: map[protocol.PublicKey]string{{}: "q:1"}}
 	oldBook     = &config.AddressBook{Peers: map[string]string{"p": "p:1", "h": "h:1"}}
 )
 
@@ -57,6 +61,8 @@ func TestEachEntryFollowsTheMostSeeds(t *testing.T) {
 		bodies           []string
 	}{
 		"one seed updates the book":             {oldBook, currentBook, []string{currentBody}},
+		"a later producer is adopted":           {oldBook, laterBook, []string{oldBody, laterBody, laterBody}},
+		"a false later producer is outvoted":    {nil, oldBook, []string{laterBody, oldBody, oldBody}},
 		"a false book is outvoted":              {nil, currentBook, []string{falseBody, currentBody, currentBody}},
 		"a majority needs no other answer":      {oldBook, currentBook, []string{silentBody, currentBody, currentBody}},
 		"a tie goes to the stored book":         {currentBook, currentBook, []string{falseBody, oldBody, currentBody}},

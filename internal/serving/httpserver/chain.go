@@ -55,12 +55,26 @@ func encodeGenesisJSON(light *protocol.LightGenesis, chain *protocol.Chain, poss
 }
 
 func (s *Server) getPeers(http.ResponseWriter, *http.Request) (response, error) {
-	if !s.options.Settings.ServePeers || s.options.AddressBook == nil {
+	if !s.options.Settings.ServePeers || s.options.GetAddressBook == nil {
 		return response{}, api.NewError(api.CodeNotFound, "this node is not a seed; only a producer or host with http.serve_peers publishes its address book")
 	}
-	answer, err := s.encodeAddressBook()
-	answer.isShared = true
-	return answer, err
+	book, encoded := s.options.GetAddressBook(), s.addressBook.Load()
+	if encoded == nil || encoded.book != book {
+		answer, err := newJSONResponse(http.StatusOK, book)
+		if err != nil {
+			return response{}, err
+		}
+		answer.isShared = true
+		encoded = &encodedAddressBook{book, answer}
+		s.addressBook.Store(encoded)
+	}
+	return encoded.answer, nil
+}
+
+// encodedAddressBook is the latest answer of getPeers.
+type encodedAddressBook struct {
+	book   *api.AddressBook
+	answer response
 }
 
 func (s *Server) getCertificate(_ http.ResponseWriter, request *http.Request) (response, error) {

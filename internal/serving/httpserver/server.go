@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -33,8 +34,8 @@ type Options struct {
 	// Genesis and PossessionProofs are served at /v1/genesis.
 	Genesis          *protocol.LightGenesis
 	PossessionProofs []byte
-	// AddressBook is served at /v1/peers with Settings.ServePeers. It is nil on a gateway.
-	AddressBook *api.AddressBook
+	// GetAddressBook returns the immutable body of /v1/peers, which needs Settings.ServePeers. It is nil on a gateway.
+	GetAddressBook func() *api.AddressBook
 	// Node is a service.Producer or a service.Checker, which selects the routes.
 	Node    service.Node
 	Records *records.Store
@@ -80,7 +81,7 @@ type Server struct {
 	certificates                     *lru.Cache[protocol.Header, *api.Certificate]
 	events                           *lru.Cache[uint64, []byte]
 	encodeGenesis, encodeGenesisJSON func() []byte
-	encodeAddressBook                func() (response, error)
+	addressBook                      atomic.Pointer[encodedAddressBook]
 	requestCounts, receiptCounts     *prometheus.CounterVec
 	refusedConnections               prometheus.Counter
 	timelyTraces, otherTraces        traceRing
@@ -125,8 +126,7 @@ func New(options Options) (*Server, error) {
 		encodeGenesisJSON: sync.OnceValue(func() []byte {
 			return encodeGenesisJSON(options.Genesis, options.Chain, options.PossessionProofs)
 		}),
-		encodeAddressBook: sync.OnceValues(func() (response, error) { return newJSONResponse(http.StatusOK, options.AddressBook) }),
-		stopping:          make(chan struct{}),
+		stopping: make(chan struct{}),
 	}
 	s.stalled = &stallQueue{getStatus: options.Node.GetStatus, arrivals: s.arrivals}
 	s.producer, _ = options.Node.(service.Producer)

@@ -2,8 +2,10 @@ package chaos
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -48,7 +50,7 @@ func executeReplaceProducer(ctx context.Context, r *Run) error {
 	joiner, err := r.startNewNode(ctx, "producer-new", api.RoleProducer, true,
 		"--set", config.FormatAssignment("genesis_file", r.GenesisPath),
 		"--set", config.FormatAssignment("accounts_file", filepath.Join(r.Directory, genesis.AccountsFileName)),
-		"--set", config.FormatAssignment("peers_file", filepath.Join(r.Directory, config.PeersFileName)))
+		"--set", config.FormatAssignment("peers_file", filepath.Join(r.Directory, config.PeersFileName)), "--set", "http.serve_peers=true")
 	if err != nil {
 		return err
 	}
@@ -81,19 +83,37 @@ func executeReplaceProducer(ctx context.Context, r *Run) error {
 	if _, err := r.waitForBlockBuiltAfter(ctx, r.takeCheckpoint(), "a block after the newcomer's restart", nil); err != nil {
 		return err
 	}
-	// These nodes start again from the genesis, with its seal key and producers.
-	hosts := r.ListHonestHosts()
-	for _, peer := range []wire.Peer{founders[1], hosts[len(hosts)-1], r.getGateway(0)} {
-		if err := r.restartWithEmptyDisk(int(peer)); err != nil {
-			return err
-		}
+	// These nodes start again from the genesis, with its seal key and producers. The leaf has the address of no founder.
+	if err := errors.Join(r.restartWithEmptyDisk(int(founders[1])), r.waitForReadiness(ctx, r.GetName(founders[1]), r.GetEndpoint(founders[1]))); err != nil {
+		return err
 	}
-	for _, peer := range []wire.Peer{founders[1], hosts[len(hosts)-1]} {
-		if err := r.waitForReadiness(ctx, r.GetName(peer), r.GetEndpoint(peer)); err != nil {
-			return err
-		}
+	if err := r.saveBookWithoutFounders(ctx, joiner); err != nil {
+		return err
 	}
-	return r.waitForGateway(ctx, 0)
+	leaf := slices.Max(r.ListHonestHosts())
+	if err := errors.Join(r.restartWithEmptyDisk(int(leaf)), r.restartWithEmptyDisk(int(r.getGateway(0)))); err != nil {
+		return err
+	}
+	return errors.Join(r.waitForReadiness(ctx, r.GetName(leaf), r.GetEndpoint(leaf)), r.waitForGateway(ctx, 0))
+}
+
+// saveBookWithoutFounders replaces the shared address book with that of seed, less the addresses of the founders.
+func (r *Run) saveBookWithoutFounders(ctx context.Context, seed *newcomer) error {
+	body, err := client.NewEndpoint(r.getNode(seed.index).APIURL, nil).OpenRoute(ctx, http.MethodGet, "/v1/peers", nil)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	var book config.AddressBook
+	if err := json.NewDecoder(body).Decode((*api.AddressBook)(&book)); err != nil {
+		return err
+	}
+	r.ExpectCount("later_producer_count", len(book.LaterProducers), 1)
+	book.Pinned = nil
+	for name := range book.Peers {
+		book.Peers[name] = ""
+	}
+	return book.Save(filepath.Join(r.Directory, config.PeersFileName))
 }
 
 // runCeremony generates a new seal key in directory among the producers with keysPaths, which keep their old shares.
