@@ -3,7 +3,6 @@ package client_test
 import (
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,6 +18,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/serving/service/servicetest"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -32,7 +32,6 @@ type epochFixture struct {
 }
 
 func newEpochFixture(t *testing.T) *epochFixture {
-	t.Parallel()
 	options := testchain.NewOptions()
 	options.EpochDuration, options.CheckerCount, options.MinFee = 20*time.Second, 12, 1000
 	f := &epochFixture{History: testchain.NewHistory(options), t: t, directory: t.TempDir()}
@@ -66,14 +65,13 @@ func (f *epochFixture) addPayment(epochCount int, nonce uint64) []byte {
 
 // serve returns the URL of a node that applies behavior, which may be nil, to the routes of epochs.
 func (f *epochFixture) serve(behavior testapi.Behavior) string {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := virtualnet.StartServer(f.t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if behavior != nil && strings.HasPrefix(request.URL.Path, "/v1/epochs") {
 			behavior(writer, request, f.handler)
 		} else {
 			f.handler.ServeHTTP(writer, request)
 		}
 	}))
-	f.t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
 	return server.URL
 }
 
@@ -92,92 +90,98 @@ func (f *epochFixture) readLatestReceipt(reader *client.Client) error {
 }
 
 func TestClientCatchesUpOnMissedEpochsAndKeepsThem(t *testing.T) {
-	f := newEpochFixture(t)
-	url, oldReceipt := f.serve(nil), f.addPayment(0, 0)
-	earlier := f.openClient(url)
-	f.requireSuccess(f.readLatestReceipt(earlier))
-	middleReceipt, newReceipt := f.addPayment(30, 1), f.addPayment(40, 2)
-	if _, err := f.openClient().VerifyReceipt(newReceipt); !errors.Is(err, protocol.ErrUnknownEpoch) {
-		t.Fatalf("a client without endpoints or that epoch gives %v, expected ErrUnknownEpoch", err)
-	}
-	offline := f.openClient()
-	f.requireSuccess(f.readLatestReceipt(f.openClient(url)))
-	for _, verifier := range []*client.Client{offline, earlier, f.openClient()} {
-		for _, receipt := range [][]byte{newReceipt, middleReceipt, oldReceipt} {
-			_, err := verifier.VerifyReceipt(receipt)
-			f.requireSuccess(err)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newEpochFixture(t)
+		url, oldReceipt := f.serve(nil), f.addPayment(0, 0)
+		earlier := f.openClient(url)
+		f.requireSuccess(f.readLatestReceipt(earlier))
+		middleReceipt, newReceipt := f.addPayment(30, 1), f.addPayment(40, 2)
+		if _, err := f.openClient().VerifyReceipt(newReceipt); !errors.Is(err, protocol.ErrUnknownEpoch) {
+			t.Fatalf("a client without endpoints or that epoch gives %v, expected ErrUnknownEpoch", err)
 		}
-	}
+		offline := f.openClient()
+		f.requireSuccess(f.readLatestReceipt(f.openClient(url)))
+		for _, verifier := range []*client.Client{offline, earlier, f.openClient()} {
+			for _, receipt := range [][]byte{newReceipt, middleReceipt, oldReceipt} {
+				_, err := verifier.VerifyReceipt(receipt)
+				f.requireSuccess(err)
+			}
+		}
 
-	// A merchant that only verifies receipts follows the epochs too, and a lost one is fetched again.
-	_, err := earlier.VerifyReceipt(f.addPayment(1, 3))
-	f.requireSuccess(err)
-	f.requireSuccess(os.WriteFile(filepath.Join(f.directory, "epoch-"+f.Chain.ID.String()+"-9"), []byte("damaged"), 0o600))
-	if index := f.openClient(url).Chain().GetLatestEpoch().Index; index != 72 {
-		t.Errorf("the client has epoch %d after the damage, expected 72", index)
-	}
+		// A merchant that only verifies receipts follows the epochs too, and a lost one is fetched again.
+		_, err := earlier.VerifyReceipt(f.addPayment(1, 3))
+		f.requireSuccess(err)
+		f.requireSuccess(os.WriteFile(filepath.Join(f.directory, "epoch-"+f.Chain.ID.String()+"-9"), []byte("damaged"), 0o600))
+		if index := f.openClient(url).Chain().GetLatestEpoch().Index; index != 72 {
+			t.Errorf("the client has epoch %d after the damage, expected 72", index)
+		}
+	})
 }
 
 func TestClientTakesNoEpochOrBondFromALyingEndpoint(t *testing.T) {
-	f := newEpochFixture(t)
-	f.addPayment(0, 0)
-	f.addPayment(3, 1)
-	forgeRecord := testapi.EditResponse(func(page *api.EpochPage) {
-		var proof protocol.EpochProof
-		last := &page.Epochs[len(page.Epochs)-1]
-		_ = protocol.Decode(last.Proof, &proof)
-		proof.Record.TableHash[0]++
-		proof.Certificate.Header.NextEpochHash = proof.Record.Hash()
-		last.Proof = protocol.Encode(&proof)
-	})
-	deceived := f.openClient(f.serve(forgeRecord))
-	if err := f.readLatestReceipt(deceived); !client.IsWrongAnswer(err) || deceived.Chain().GetLatestEpoch().Index != 3 {
-		t.Fatalf("the client has epoch %d and the error %v, expected epoch 3 and a wrong answer", deceived.Chain().GetLatestEpoch().Index, err)
-	}
-	reader := f.openClient(f.serve(testapi.Hang), f.serve(forgeRecord), f.serve(nil))
-	f.requireSuccess(f.readLatestReceipt(reader))
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newEpochFixture(t)
+		f.addPayment(0, 0)
+		f.addPayment(3, 1)
+		forgeRecord := testapi.EditResponse(func(page *api.EpochPage) {
+			var proof protocol.EpochProof
+			last := &page.Epochs[len(page.Epochs)-1]
+			_ = protocol.Decode(last.Proof, &proof)
+			proof.Record.TableHash[0]++
+			proof.Certificate.Header.NextEpochHash = proof.Record.Hash()
+			last.Proof = protocol.Encode(&proof)
+		})
+		deceived := f.openClient(f.serve(forgeRecord))
+		if err := f.readLatestReceipt(deceived); !client.IsWrongAnswer(err) || deceived.Chain().GetLatestEpoch().Index != 3 {
+			t.Fatalf("the client has epoch %d and the error %v, expected epoch 3 and a wrong answer", deceived.Chain().GetLatestEpoch().Index, err)
+		}
+		reader := f.openClient(f.serve(testapi.Hang), f.serve(forgeRecord), f.serve(nil))
+		f.requireSuccess(f.readLatestReceipt(reader))
 
-	forgeBalance := func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		var state protocol.EpochState
-		_ = protocol.Decode(protocol.Encode(f.States[4]), &state)
-		state.Table.Bonds[0].Balance++
-		_, _ = writer.Write(protocol.Encode(&state))
-	}
-	if _, err := f.openClient(f.serve(forgeBalance)).GetBonds(t.Context(), f.GetHead().Certificate); !client.IsWrongAnswer(err) {
-		t.Errorf("a forged bond table gives %v, expected a wrong answer", err)
-	}
-	bonds, err := f.openClient(f.serve(nil)).GetBonds(t.Context(), f.GetHead().Certificate)
-	if f.requireSuccess(err); bonds.Table.Hash() != f.States[4].Record.TableHash || bonds.Table.Bonds[0].Balance == 0 {
-		t.Errorf("bond 0 has the balance %d, expected its reward in the table of epoch 4", bonds.Table.Bonds[0].Balance)
-	}
+		forgeBalance := func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			var state protocol.EpochState
+			_ = protocol.Decode(protocol.Encode(f.States[4]), &state)
+			state.Table.Bonds[0].Balance++
+			_, _ = writer.Write(protocol.Encode(&state))
+		}
+		if _, err := f.openClient(f.serve(forgeBalance)).GetBonds(t.Context(), f.GetHead().Certificate); !client.IsWrongAnswer(err) {
+			t.Errorf("a forged bond table gives %v, expected a wrong answer", err)
+		}
+		bonds, err := f.openClient(f.serve(nil)).GetBonds(t.Context(), f.GetHead().Certificate)
+		if f.requireSuccess(err); bonds.Table.Hash() != f.States[4].Record.TableHash || bonds.Table.Bonds[0].Balance == 0 {
+			t.Errorf("bond 0 has the balance %d, expected its reward in the table of epoch 4", bonds.Table.Bonds[0].Balance)
+		}
+	})
 }
 
 func TestStoreThatMissedEpochsMovesToASuccessorWithPredecessorEpochs(t *testing.T) {
-	f := newEpochFixture(t)
-	f.addPayment(0, 0)
-	f.requireSuccess(f.readLatestReceipt(f.openClient(f.serve(nil))))
-	receipt, successor := f.addPayment(2, 1), testchain.NewSuccessor(testchain.NewOptions(), f.GetHead())
-	store, err := client.OpenFileStore(f.directory)
-	f.requireSuccess(err)
-	openSuccessor := func(proofs ...[]byte) (*client.Client, error) {
-		return client.Open(t.Context(), client.Config{
-			GenesisHash: successor.Chain.ID, Genesis: successor.Genesis.Light(), Store: store, EpochProofs: map[protocol.Hash][][]byte{f.Chain.ID: proofs},
-		})
-	}
-	if _, err := openSuccessor(); !errors.Is(err, protocol.ErrUnknownEpoch) {
-		t.Fatalf("Open without the proofs gives %v, expected ErrUnknownEpoch", err)
-	}
-	forged := *f.Proofs[3]
-	forged.Certificate.Signature = f.Proofs[2].Certificate.Signature
-	if _, err := openSuccessor(protocol.Encode(f.Proofs[2]), protocol.Encode(&forged)); !errors.Is(err, protocol.ErrInvalid) || !strings.Contains(err.Error(), "EpochProofs") {
-		t.Fatalf("Open with a forged proof gives %v, expected ErrInvalid for EpochProofs", err)
-	}
-	_, err = openSuccessor(protocol.Encode(f.Proofs[1]), protocol.Encode(f.Proofs[2]), protocol.Encode(f.Proofs[3]))
-	f.requireSuccess(err)
-	reopened, err := openSuccessor()
-	f.requireSuccess(err)
-	_, err = reopened.VerifyReceipt(receipt)
-	f.requireSuccess(err)
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newEpochFixture(t)
+		f.addPayment(0, 0)
+		f.requireSuccess(f.readLatestReceipt(f.openClient(f.serve(nil))))
+		receipt, successor := f.addPayment(2, 1), testchain.NewSuccessor(testchain.NewOptions(), f.GetHead())
+		store, err := client.OpenFileStore(f.directory)
+		f.requireSuccess(err)
+		openSuccessor := func(proofs ...[]byte) (*client.Client, error) {
+			return client.Open(t.Context(), client.Config{
+				GenesisHash: successor.Chain.ID, Genesis: successor.Genesis.Light(), Store: store, EpochProofs: map[protocol.Hash][][]byte{f.Chain.ID: proofs},
+			})
+		}
+		if _, err := openSuccessor(); !errors.Is(err, protocol.ErrUnknownEpoch) {
+			t.Fatalf("Open without the proofs gives %v, expected ErrUnknownEpoch", err)
+		}
+		forged := *f.Proofs[3]
+		forged.Certificate.Signature = f.Proofs[2].Certificate.Signature
+		if _, err := openSuccessor(protocol.Encode(f.Proofs[2]), protocol.Encode(&forged)); !errors.Is(err, protocol.ErrInvalid) || !strings.Contains(err.Error(), "EpochProofs") {
+			t.Fatalf("Open with a forged proof gives %v, expected ErrInvalid for EpochProofs", err)
+		}
+		_, err = openSuccessor(protocol.Encode(f.Proofs[1]), protocol.Encode(f.Proofs[2]), protocol.Encode(f.Proofs[3]))
+		f.requireSuccess(err)
+		reopened, err := openSuccessor()
+		f.requireSuccess(err)
+		_, err = reopened.VerifyReceipt(receipt)
+		f.requireSuccess(err)
+	})
 }
 
 // slowEpochStore calls onSave before it saves an epoch.
@@ -193,7 +197,9 @@ func (s *slowEpochStore) Save(key string, value []byte) error {
 	return s.MemoryStore.Save(key, value)
 }
 
+// The hedged read waits for a mutex, which would stop a virtual clock.
 func TestReadThatIsHedgedDuringTheVerificationOfEpochsDownloadsNone(t *testing.T) {
+	t.Parallel()
 	f := newEpochFixture(t)
 	f.addPayment(0, 0)
 	f.addPayment(30, 1)
