@@ -31,7 +31,7 @@ and accepting those certificates moves the guard to their pool.
 **One pool for each block.** A block's pool and seal key follow from its parent's number. A seal that was verified under another key is verified again or dropped, and is not cached.
 An epoch opens only once its parent is final, so no instance has two producer sets. A node outside the set has no index, and never activates the instance.
 
-**Evidence** compares keys, because the two votes of one height can be in different pools. Evidence of an unknown epoch makes the node fetch epochs, and does not ban the sender.
+**Evidence** compares keys, because the two votes of one height can be in different pools. Evidence that may be of an unknown epoch does not count against its sender, or a node with an empty disk would mute every honest peer.
 
 **Admission grants no vote.** Every signature is verified by index in its epoch. A waiting bond or an entry of `later_producers` gets a connection and a peer's budgets.
 
@@ -48,5 +48,4 @@ The planted bugs found a real one. Two unrelated mutations ended in the same pan
 - Nothing here was measured with a pool of 20,000.
 - A node keeps the hosts of each epoch that changed the pool until it restarts, and computes its budget of sockets only at the start.
 - A change of the pool resets the rankings of homes and the window of participation, and the copies of last numbers are sent again.
-- A double list of an unknown epoch does not name that epoch, so it counts against the peer that sent it.
 - The simulation's producers are all founders. Only `replace-producer` has one with a new key.

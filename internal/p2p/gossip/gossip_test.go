@@ -9,6 +9,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -183,4 +184,24 @@ func FuzzHandleMessage(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestDoubleListOfAPossiblyUnknownPoolDoesNotMuteItsSender(t *testing.T) {
+	options := testchain.NewOptions()
+	options.EpochDuration = time.Hour
+	network, c := testchain.New(options), newCluster(t, 1, 10)
+	c.chain = network.Chain
+	lagging := c.startNode(0, storage.NewMemoryDatabase())
+	for sender, slot := range map[wire.Peer]uint64{8: 0, 9: 100} {
+		evidence := &protocol.Evidence{Kind: protocol.EvidenceDoubleList}
+		for side := range evidence.Lists {
+			evidence.Lists[side] = network.ProposeList(slot, 0, network.NewTransfer(0, 1, uint64(side+1), 0))
+			evidence.Lists[side].Author++ // An exit or a join has shifted the indexes.
+		}
+		lagging.HandleMessage(sender, NewEvidenceMessage(c.chain, evidence))
+	}
+	c.scheduler.RunFor(time.Second)
+	if !lagging.isMuted(8) || lagging.isMuted(9) || countRecords(lagging, wire.KindDoubleList) > 0 {
+		t.Errorf("muted for a known pool %t, and for an unknown one %t; %d records", lagging.isMuted(8), lagging.isMuted(9), countRecords(lagging, wire.KindDoubleList))
+	}
 }

@@ -124,7 +124,7 @@ func (g *Gossip) verifyAndStore(record *wire.GossipRecord) (result outcome) {
 	} else {
 		result.evidence = &protocol.Evidence{}
 		if result.invalidErr = protocol.Decode(record.Data, result.evidence); result.invalidErr == nil {
-			result.invalidErr = chain.VerifyEvidence(result.evidence)
+			result.invalidErr = g.verifyEvidence(result.evidence)
 			key = records.GetEvidenceKey(chain, result.evidence)
 		}
 	}
@@ -138,6 +138,17 @@ func (g *Gossip) verifyAndStore(record *wire.GossipRecord) (result outcome) {
 		result.isNew, result.storageErr = store.PutEvidence(result.evidence)
 	}
 	return result
+}
+
+// verifyEvidence returns protocol.ErrUnknownEpoch for an invalid double list above the latest final number. Unlike a header,
+// a list does not name its epoch, whose pool this node may lack.
+func (g *Gossip) verifyEvidence(evidence *protocol.Evidence) error {
+	finalNumber := g.options.Records.GetLatestCertificate().Header.Number
+	err := g.options.Chain.VerifyEvidence(evidence)
+	if err != nil && evidence.Kind == protocol.EvidenceDoubleList && evidence.Lists[0].Slot > finalNumber && g.options.Directory.CanChange() {
+		return protocol.ErrUnknownEpoch
+	}
+	return err
 }
 
 // handleOutcome spreads a new record, then tells the node.
