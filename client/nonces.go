@@ -26,6 +26,14 @@ func (t *tracker) isInternal() bool {
 // maxProofAge is how long an idle sender signs without reading its nonce again.
 const maxProofAge = 2 * time.Minute
 
+// getMaxProofAge is shorter with short epochs, so that a higher min_fee cannot be announced and apply between two answers.
+func (s *Sender) getMaxProofAge() time.Duration {
+	if configuration := s.client.chain.GetLatestEpoch().Configuration; configuration != nil {
+		return min(maxProofAge, configuration.GetGracePeriod()/2)
+	}
+	return maxProofAge
+}
+
 // nonceState is what a sender knows of its account's nonces.
 type nonceState struct {
 	// Next is a proven lower bound of the account's nonce. IsKnown is set once it comes from a read or IsKeyUnused.
@@ -63,7 +71,7 @@ func (s *Sender) prepareToSign(ctx context.Context, mustRead bool) (prepared pre
 		isNonceKnown := s.nonces.IsKnown
 		// With IsOnlyDevice, another device may have taken its turn while the sender was idle.
 		isIdleOnlyDevice := s.options.IsOnlyDevice && !s.isNonceConfirmed && len(s.byNonce) == 0 && s.proofTime.Before(startTime)
-		prepared.isNonceAssumed = !mustRead && !isIdleOnlyDevice && time.Since(s.proofTime).Abs() < maxProofAge
+		prepared.isNonceAssumed = !mustRead && !isIdleOnlyDevice && time.Since(s.proofTime).Abs() < s.getMaxProofAge()
 		s.mutex.Unlock()
 		if prepared.isNonceAssumed {
 			return nil

@@ -22,6 +22,8 @@ const (
 	loweredMinFee = 10
 	// payerAccount pays the going fee throughout. underpayerAccount has a transfer pending while min_fee rises.
 	payerAccount, underpayerAccount = 2, 3
+	// idleAccount pays before and after that rise, and makes no request in between.
+	idleAccount = 4
 )
 
 func init() {
@@ -90,6 +92,12 @@ func changeParametersTwice(ctx context.Context, r *Run) error {
 	if err != nil || pending.Results[0].Status != api.StatusPending {
 		return errors.Join(errors.New("a transfer with the lowered min_fee is not pending"), err)
 	}
+	idle, err := r.openWallet(ctx, protocol.DeriveTestAccountKey(idleAccount), false)
+	if err != nil {
+		return err
+	} else if _, err := idle.sendPayment(ctx, getMerchant(), 1000); err != nil {
+		return err
+	}
 	// A node that restarts reads the configuration from its disk.
 	restarted := r.ListHonestHosts()[0]
 	if err := errors.Join(r.Network.KillNode(int(restarted)), r.Network.StartNode(int(restarted))); err != nil {
@@ -97,6 +105,9 @@ func changeParametersTwice(ctx context.Context, r *Run) error {
 	}
 	if err := r.changeParameters(ctx, "faster", interval*4/5, "--min-fee", fmt.Sprint(first.MinFee), "--bond-amount", fmt.Sprint(bondAmount)); err != nil {
 		return err
+	}
+	if payment, err := idle.sendPayment(ctx, getMerchant(), 1000); err != nil || payment.State != client.StateFinal {
+		return errors.Join(fmt.Errorf("the payment of a wallet that was idle while min_fee rose is %s", payment.State), err)
 	}
 	reader, err := r.openClient(ctx, r.gatewayURLs[0])
 	if err != nil {
