@@ -71,3 +71,27 @@ A trial of all scenarios beside other tests, at a load average of 60 to 150, fai
 |---|---|---|
 | `slow-producer`, the delayed producer's own users | 679 of 613, at depth 0 | 428 to 429 of 530, at each depth |
 | `censor` with 200 leaves, to a list | 4,283 of 3,000 | 758 to 1,331, in two runs |
+
+## Stalls
+
+Repetition on shared cores had not found the next failure: 5 requests for epochs in place of 4, in a TypeScript test. `scripts/run-with-stalls`
+therefore stops a test and its children for 50 ms to 3 s at random. Most of what it found needs a stall inside a window of a few milliseconds,
+so the clients' tests moved to virtual time as a whole, with the same assertions.
+
+| Failure | Fault in | Cause | Change |
+|---|---|---|---|
+| 5 requests for epochs | The TypeScript client | After 500 ms of its own verification it penalized the endpoint and asked the next. That answer could cancel the search before its last epoch | It hedges only when no epoch was added for that long |
+| Found by reading | The Go client | A hedged read downloaded the page that the first one was verifying | It waits for that page |
+| Four tests: `reading the nonce: context deadline exceeded` | The Go client | The first read has 2.5 s, and its fallback needs hosts and the key | It reads again if the fallback fails |
+| `crash`, 1 of 21 loaded runs | The scenario | The injected `SIGKILL` came before the queued log line that names it | The log is flushed first |
+| Six more tests of `client`, and two of `bench` | The tests | Deadlines of 1 to 10 s, and counts of requests | `internal/testing/virtualnet`: `synctest` with HTTP over `net.Pipe` |
+| Two tests of `httpserver` | The tests | A block raced with a second lookup. The pause after a fraud proof is four times its wall time | `synctest`, and a slot for each proof |
+
+The TypeScript tests on mock networks use `@sinonjs/fake-timers`, which fires one timer in each turn of the real event loop. Its own `nextAsync` mode
+spends a real millisecond on each timer. Virtual time would let a test pass by waiting out a timeout of an hour, so each has 50 virtual seconds.
+It exposed three tests, one of them in Go, which assumed that two blocks never share a millisecond.
+
+Still on the real clock are the tests of `cmd/bucketchain`, the CLI, `httpserver` (it needs a TCP listener), the gateway's upstreams, the transport, bench's phones,
+the devnets and the explorer. The CLI's timeouts of 1 to 3 s became 6 s.
+
+In the Go client, the 10 s of a read still include the verification of its epochs. Each verified epoch is stored, so the next read continues.
