@@ -123,4 +123,5 @@ Each entry records one design decision: the problem, the options that were tried
 - [Release check](release-check.md)
 - [Release review](release-review.md)
 - [Test stability](test-stability.md)
+- [One queue for CI](ci-queue.md)
 - [Untried leads and gaps in the checks](open-bugs.md)
