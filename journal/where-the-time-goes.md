@@ -258,3 +258,11 @@ Commit db291f55 alternated with c6f1c7b (new, old, new) on one set of machines w
 A certificate is only 3 KB of that, and the rest has not been broken down. The next block's ordering messages share the machine's tunnel with it, and socket priorities probably do not reach that queue. The next step is to count a producer's bytes and packets by message type.
 
 With the paused producer, finality has a p99 of 189, so the other 350 ms are on the way in or out: a gateway waited up to 544 ms for a block. With 30% of the hosts paused, the time from the median vote to the certificate is 137 ms, as before.
+
+## A tenth of the pool, and 4,000 separate hosts
+
+Two questions need separate machines, and 88 core-hours were left for both, where one visit at full size costs 160 to 225.
+
+1. Do 8-core producers carry 200,000/s after the cheaper intake, and was the loss at 120,000/s with 100 ms blocks the backlog bound? On one machine they share 32 cores with everything else.
+   `tenth-pool.json` keeps the producers, gateways, generators and 100 buckets of the full size, and each host's 20 checkers and so its load. It has 100 hosts, so committees have 20 members, and it says nothing about the relay's last hop or the votes of 992 hosts.
+2. Do lists, restarts and votes work with 4,000 separate processes (`leaves-4000.json`)? 1,500 saturate one machine.
