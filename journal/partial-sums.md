@@ -1,0 +1,49 @@
+# Partial sums for lists, approvals and surveys
+
+## Problem
+
+[Active hosts](active-hosts.md) aggregated only votes and void votes. A list's author, the proposer of an update and a survey's coordinator each handled every host's signature in its own
+envelope. At about 0.2 ms each, a list's two quorums of 20,000 hosts take 8 s on the author's one core, against a window of 3 s.
+
+Sums must not overlap. A producer prevents that by assigning each leaf to the host that it is attached to. An author is any host, usually a leaf, and knows no attachment.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Each active host sums its attached leaves | A dishonest leaf attaches to five hosts. With 30% of them doing so, nearly every two sums that they touch overlap |
+| The collector fetches the producers' table of attachments | Lists must not depend on producers |
+| The collector names each host's leaves | 1,000 signed messages a round from a leaf, or a table of 40 KB to each of 1,000 hosts |
+| Leaves answer unsummed after a timeout | 30% faulty mesh hosts make that 5,700 envelopes on four paths to one leaf, and an overloaded pool 19,000 |
+| **The request names one uplink index** | Every node computes the partition from the overlay. One multicast with a bitmap of the missing hosts starts a round |
+
+The last was built. A leaf's summing host is then not its nearest, which costs a list up to one round trip in each quorum.
+
+## Rules
+
+1. Round 0 uses a random unpinned index, odd rounds the pinned hosts, and even ones another random index. A repetition for at most 512 leaves takes direct answers, so small pools keep the router's four paths.
+2. A collector takes a sum only of hosts that the round asks, that belong to its sender, and that no other sum of the round has named. It takes three from a sender for one message.
+3. A late sum counts unless it overlaps a sum of a later round, which replaces it. A host's own signature counts while no sum covers it.
+4. The collector verifies sums within 50 ms even without a quorum, so an invalid one does not hide its leaves from the next round. It ignores that sender's later sums.
+
+Rule 3 had two simpler forms. If the first sum counts, a dishonest host voids a pinned host's sum of 1,500 leaves with one signature that it had withheld. If only the current round counts,
+nothing ever does once the round trip exceeds the round.
+
+## Safety argument
+
+No signing rule changes. The route in a request selects only where a signature goes, and a signature is public anyway. A collector verifies each sum for exactly the hosts that it names, and every
+node verifies the resulting quorum or survey group again. An error in the rules gives an invalid quorum, which costs time only.
+
+A survey's three facts hold as before: each named host has signed the root and the claims, the root commits to the nonce, and a requester counts a host once. Shares are summed only if their claims are equal.
+An answer with certificates goes directly, since they are not signed.
+
+`TestPartialSumRules` searches the orders of three sums in two rounds, and three mutations each fail. The simulation's mesh hosts drop or corrupt up to all of their sums.
+
+## Recovery
+
+Surveys remain. A restart still costs every host one signature, at most three a second however many hosts restart, and the coordinator now gets a few sums from each mesh host.
+Submitting a nonce in a block would remove that round. It was not built: it cannot work during a halt, loses the answers that protect a rolled-back record, and has no model.
+
+Clock queries and seal queries still take each host's own answer. A producer sends them only after a clock step, a lost log or a stall.
+
+FIGURES
