@@ -292,3 +292,15 @@ func TestAggregatesAloneVoidAnInvalidBlock(t *testing.T) {
 		t.Fatalf("height %d has no void certificate: %v", forgedHeight, err)
 	}
 }
+
+// Without a mesh host as the coordinator, and without any sum, only a producer's direct round is left.
+func TestLeafRecoversThroughProducersWhileNoMeshHostSums(t *testing.T) {
+	n := startAttachedNetwork(t, nil)
+	n.edit = func(entry envelope) bool {
+		_, isRequest := entry.message.(*wire.SurveyRequest) // Every mesh host is an uplink, so no request to one is routed.
+		isMeshCoordinator := isRequest && !positions.IsProducer(n.Chain, entry.receiver)
+		return !isMeshCoordinator && unwrapMessage[wire.PartialSum](entry) == nil
+	}
+	n.wipeHosts(n.leaves[0])
+	n.waitUntilRecovered(20*time.Second, n.leaves[0])
+}

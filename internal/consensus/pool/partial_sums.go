@@ -17,6 +17,8 @@ import (
 const (
 	// A repetition for at most maxDirectLeafCount leaves takes their own answers, which use all of the router's paths.
 	maxDirectLeafCount = 512
+	// So does the last of every directAttemptPeriod attempts for any count, because every mesh host may be dishonest.
+	directAttemptPeriod = 6
 	// maxPartialSumCount bounds the sums of one message from one sender in a round, since each can cost a verification.
 	maxPartialSumCount = 3
 	// verificationDelay is the longest that an unverified sum keeps its hosts from counting as missing, while the workers keep up.
@@ -115,7 +117,7 @@ func (m *Messenger) SelectRoute(epoch *membership.Epoch, attempt int, isMissing 
 		}
 	}
 	switch {
-	case leafCount == 0, !hasMeshHost, attempt > 0 && leafCount <= maxDirectLeafCount:
+	case leafCount == 0, !hasMeshHost, attempt > 0 && leafCount <= maxDirectLeafCount, attempt%directAttemptPeriod == directAttemptPeriod-1:
 		return wire.DirectRoute
 	case attempt%2 == 1:
 		return pinnedRoute

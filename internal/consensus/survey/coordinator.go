@@ -53,6 +53,8 @@ type Coordinator struct {
 	exemptionEndNumber uint64
 	// rounds holds the rounds that accept answers, by ID.
 	rounds map[uint64]*round
+	// lastRequests holds the requests of the last round.
+	lastRequests map[wire.Peer]*wire.SurveyRequest
 	// lastUnixSecond is the second of the last round.
 	lastUnixSecond uint64
 	// namedLists holds the last round's shared lists, and the lists that results have named since.
@@ -178,10 +180,21 @@ func (c *Coordinator) startRound(unixSecond uint64) {
 	c.startedRounds.Inc()
 	// The later tiers are requesters' later attempts.
 	r.query.Route = c.SelectRoute(epoch, slices.Index(c.schedule.ListCoordinators(unixSecond), c.Self), nil)
+	if c.Directory.IsProducer(c.Self) && c.hasRepeatedRequest(r) { // Every mesh host may be dishonest.
+		r.query.Route = wire.DirectRoute
+	}
+	c.lastRequests = r.requests
 	c.RequestSums(pool.SumQuery{Epoch: epoch, Subject: r.query.Root, Route: r.query.Route, OnSum: func(message, details []byte, sum aggregator.HostSignature) {
 		c.handleSum(r, message, details, sum)
 	}})
 	c.Broadcast(epoch, r.query, nil)
+}
+
+// hasRepeatedRequest reports whether the last round did not suffice for a requester of r.
+func (c *Coordinator) hasRepeatedRequest(r *round) bool {
+	return slices.ContainsFunc(r.requesters, func(requester wire.Peer) bool {
+		return c.lastRequests[requester] != nil && c.lastRequests[requester].Nonce == r.requests[requester].Nonce
+	})
 }
 
 // selectSharedLists returns the certified lists that earlier answers named. Without them, k lists that each reached
