@@ -1,6 +1,8 @@
 package producer
 
 import (
+	"cmp"
+
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/ledger"
@@ -116,15 +118,18 @@ func (p *Producer) acceptSeal(sealed *protocol.SealedHeader) {
 	if session != nil && session.GetOwnIndex() < 0 {
 		return
 	} else if session == nil {
-		p.certifier.AddSeal(sealed, nil)
+		p.certifier.AddSeal(sealed, nil, nil)
 		return
 	}
 	if !session.IsSealed() {
 		session.SetSealed(sealed)
 	}
 	p.announcer.sendParent(p.backlog.Get(session.Parent.Number))
-	p.certifier.AddSeal(sealed, session.Instance)
-	p.certifier.AttachNamed(sealed.Header.Hash(), p.backlog.Get(session.GetNamedNumber()))
+	named := p.backlog.Get(session.GetNamedNumber())
+	if block := session.Blocks.GetValid(sealed.Header.Hash()); block != nil {
+		named = cmp.Or(block.Body.Named, named)
+	}
+	p.certifier.AddSeal(sealed, session.Instance, named)
 	if block := session.Blocks.GetValid(sealed.Header.Hash()); block != nil {
 		p.handleValidBlock(block)
 	}

@@ -190,15 +190,16 @@ func (l *leaf) matchBuckets(record *blockRecord) {
 // routeAnswer implements pool.AnswerRoute. The active host has pushed a bucket only if a producer has assigned the leaf to it.
 func (l *leaf) routeAnswer(answer wire.Message, collectors []wire.Peer) []wire.Peer {
 	var record *blockRecord
+	isVoid := false
 	switch answer := answer.(type) {
 	case *wire.Vote:
 		if answer.Vote.Draw > 0 || len(answer.Vote.Checkers) == l.epoch.GetStake(l.Self) {
 			record = l.findRecord(answer.Vote.HeaderHash)
 		}
-	case *wire.VoidVote:
-		record = l.findRecord(answer.HeaderHash)
+	case *wire.VoidVote: // The fraud proof often overtakes the bucket.
+		record, isVoid = l.findRecord(answer.HeaderHash), true
 	}
-	if record == nil || !record.hasBucket || !l.Network.IsConnected(record.host) {
+	if record == nil || !record.hasBucket && !isVoid || !l.Network.IsConnected(record.host) {
 		return collectors
 	}
 	if l.Network.Send(answer, record.host); record.voteTime == 0 {

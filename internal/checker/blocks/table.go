@@ -154,8 +154,10 @@ func (t *Table) HandleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
 		}
 		t.advanceBlock(block)
 		if isProducer {
-			t.verifyNamed(block, sender)
-			t.pullInputs(block, sender)
+			// A void certificate in message may still await its verification, and every host would ask for it again.
+			if t.verifyNamed(block, sender); message.Void == nil || block.named == nil || block.Justification != nil {
+				t.pullInputs(block, sender)
+			}
 		}
 	})
 }

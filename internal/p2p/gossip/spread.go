@@ -30,7 +30,8 @@ func (g *Gossip) spreadRecord(record *wire.GossipRecord) {
 	g.newestRecord = record
 	members, leaves := g.listPeers()
 	peers := g.samplePeers(members, g.pushCount+noticeCount)
-	if len(record.Data) <= maxPushSize && record.Key.Kind == wire.KindSealedFraud {
+	// The uplinks of a leaf usually have the record, and each producer would get it from a quarter of the leaves.
+	if len(record.Data) <= maxPushSize && record.Key.Kind == wire.KindSealedFraud && !g.options.Overlay.IsLeaf(g.options.Self) {
 		g.options.Network.Send(record, peers[:min(g.pushCount, len(peers))]...)
 	}
 	// A leaf has too few links to be found by sampling, so each of its uplinks makes an offer.

@@ -187,7 +187,8 @@ func (c *Certifier) IsSealNeeded(header *protocol.Header) bool {
 
 // AddSeal starts to collect the votes for a verified seal for which IsSealNeeded holds. open is its instance, or nil
 // if that has ended. Hosts are asked to vote on the first seal of an instance only.
-func (c *Certifier) AddSeal(sealed *protocol.SealedHeader, open *instance.Instance) {
+// named is the certificate that the header names, or nil.
+func (c *Certifier) AddSeal(sealed *protocol.SealedHeader, open *instance.Instance, named *protocol.Certificate) {
 	epoch := c.Directory.GetEpoch(sealed.Header.Number)
 	if open != nil {
 		epoch = open.Epoch
@@ -195,6 +196,7 @@ func (c *Certifier) AddSeal(sealed *protocol.SealedHeader, open *instance.Instan
 	block := &sealedBlock{sealed: sealed, hash: sealed.Header.Hash(), epoch: epoch, committees: epoch.NewCommittees(sealed.Seed()), uptime: c.Uptime, instance: open}
 	block.votes.nextWrite = c.Uptime + voteWriteInterval
 	c.sealedBlocks = append(c.sealedBlocks, block)
+	c.AttachNamed(block.hash, named)
 	c.Gossip.ObserveSealedHeader(sealed)
 	if open != nil {
 		c.startAggregation(block)

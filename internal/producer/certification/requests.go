@@ -60,7 +60,8 @@ func (c *Certifier) requestVotes(block *sealedBlock, listSet protocol.ListSet) {
 		hosts = c.distributor.ListOwnHosts(block.instance.GetNumber(), block.epoch.GetFaultLimit()+1)
 	}
 	c.broadcastRequest(block, hosts, nil, func(isDelegated bool) wire.Message {
-		message := block.newMessage(false)
+		// After a void, the header names another leader's certificate than the announced one, and every host would request it.
+		message := block.newMessage(block.void != nil)
 		message.IsDelegated = isDelegated
 		return message
 	})

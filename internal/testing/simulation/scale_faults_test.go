@@ -83,6 +83,11 @@ func (r *scaleRun) voidInvalidBucket() {
 	assertSuccess(errs[0])
 	r.waitUntil(5*time.Second, "the invalid block's proposal", func() bool { return r.forgedHeight > 0 })
 	r.waitUntil(3*time.Second, "from that proposal to the next final block", func() bool { return r.finalHeight > r.forgedHeight })
+	for _, kind := range []string{"*wire.SealedBlockRequest", "*wire.GossipRecord"} {
+		if count := r.producerMessageCounts[kind]; count > *scaleHostsFlag/2 {
+			r.Errorf("the producers got %d messages of type %s from %d hosts", count, kind, *scaleHostsFlag)
+		}
+	}
 	if r.voidHeight != r.forgedHeight {
 		r.Fatalf("height %d is void, expected %d", r.voidHeight, r.forgedHeight)
 	}
@@ -151,7 +156,7 @@ func TestWholeHostsSurviveFaults(t *testing.T) {
 	t.Parallel()
 	r := &scaleRun{scaleNetwork: newScaleNetwork(*scaleHostsFlag, hostsWhole), T: t}
 	r.waitForBlock(30*time.Second, "from the last first start to a final block")
-	r.waitUntilVoting(30*time.Second, "from then until every host votes", r.processes[scaleProducerCount:])
+	r.waitForBlock(3*time.Second, "the next block")
 	for _, phase := range []struct {
 		name string
 		run  func()
@@ -165,7 +170,9 @@ func TestWholeHostsSurviveFaults(t *testing.T) {
 			for _, p := range r.processes {
 				p.receivedCount = 0
 			}
+			r.producerMessageCounts = map[string]int{}
 			phase.run()
+			t.Log("messages to all producers:", r.producerMessageCounts)
 			getPeakRate := func(processes []*scaleProcess) float64 {
 				return float64(slices.MaxFunc(processes, func(a, b *scaleProcess) int { return a.receivedCount - b.receivedCount }).receivedCount) / (r.scheduler.Elapsed() - start).Seconds()
 			}

@@ -56,6 +56,8 @@ type scaleNetwork struct {
 	// The producers apply forgery to the next block with a transfer, whose height is forgedHeight.
 	forgery                               *byzantine.Forgery
 	forgedHeight, voidHeight, finalHeight uint64
+	// producerMessageCounts, if not nil, counts the messages to producers by type.
+	producerMessageCounts map[string]int
 	// hostCost counts the operations of a whole host's current job.
 	hostCost producerCost
 	// cost holds the producers' totals, and finalityTimes the time from each header's timestamp to its first announced certificate.
@@ -224,7 +226,9 @@ func (l scaleLinks) Send(message wire.Message, peers ...wire.Peer) {
 		delay := 2*time.Millisecond + time.Duration(rand.NewPCG(uint64(min(l.self, peer)), uint64(max(l.self, peer))).Uint64()%uint64(18*time.Millisecond))
 		receiver, handler := l.processes[peer], l.processes[peer].handler
 		receiver.timedLoop.After(delay+l.processes[l.self].chargeCore(l.scheduler.Elapsed(), messageCost), func() {
-			receiver.receivedCount++
+			if receiver.receivedCount++; peer < scaleProducerCount && l.producerMessageCounts != nil {
+				l.producerMessageCounts[fmt.Sprintf("%T", byzantine.DecodePayload(message))]++
+			}
 			receiver.chargeCore(l.scheduler.Elapsed(), messageCost)
 			handler.HandleMessage(l.self, message)
 		})
