@@ -18,6 +18,10 @@ const (
 	maxDelayShift = 2
 )
 
+// largeSumStride is the count of shares between two passes over the missing ones, in a sum with at least that many whose
+// timer is running. A pinned host can await thousands.
+const largeSumStride = 64
+
 // SumOptions are a Sum's dependencies. The callbacks run on the loop.
 type SumOptions struct {
 	Loop    eventloop.Loop
@@ -75,7 +79,9 @@ func (s *Sum) AddCollector(collector wire.Peer, hosts []int) {
 func (s *Sum) AddShare(share aggregator.Share) {
 	if _, exists := s.shares[share.Host]; !exists {
 		s.shares[share.Host] = share
-		s.advance()
+		if count := len(s.shares); s.cancelTimer == nil || count < largeSumStride || count%largeSumStride == 0 {
+			s.advance()
+		}
 	}
 }
 
