@@ -46,5 +46,3 @@ Surveys remain. A restart still costs every host one signature, at most three a 
 Submitting a nonce in a block would remove that round. It was not built: it cannot work during a halt, loses the answers that protect a rolled-back record, and has no model.
 
 Clock queries and seal queries still take each host's own answer. A producer sends them only after a clock step, a lost log or a stall.
-
-FIGURES
