@@ -49,6 +49,8 @@ Each entry records one design decision: the problem, the options that were tried
 - [Merged vote batches](merged-vote-batches.md)
 - [Vote aggregation](vote-aggregation.md)
 - [Active hosts](active-hosts.md)
+- [Partial sums for lists, approvals and surveys](partial-sums.md)
+- [Address gossip](address-gossip.md)
 - [Leaf hosts](leaf-hosts.md)
 - [One working uplink did not suffice](single-uplink.md)
 
