@@ -22,6 +22,9 @@ const (
 // invoiceReferencePattern has no space, so the memo of a refund never names an invoice.
 var invoiceReferencePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:/#-]{0,63}$`)
 
+// lineBreakPattern matches what a mail program or a document inserts into a long URI.
+var lineBreakPattern = regexp.MustCompile(`[ \t]*[\r\n][ \t]*`)
+
 // ErrInvalidInvoice is wrapped by the error for a malformed invoice, or one of another chain.
 var ErrInvalidInvoice = errors.New("the payment request is not valid")
 
@@ -59,12 +62,13 @@ func (i *Invoice) EncodeURI() (string, error) {
 	return fmt.Sprintf("%s%s?amount=%d&reference=%s&expires=%d&chain=%s", invoiceScheme, i.Recipient, i.Amount, url.QueryEscape(i.Reference), i.Expiry.Unix(), i.ChainID), nil
 }
 
-// ParseInvoice is the inverse of EncodeURI. It ignores unknown parameters, and white space, quotes and angle brackets around the URI.
+// ParseInvoice is the inverse of EncodeURI. It ignores unknown parameters, line breaks, and white space, quotes and angle brackets around the URI.
 func ParseInvoice(text string) (*Invoice, error) {
 	if len(text) > maxInvoiceURISize {
 		return nil, fmt.Errorf("%w: it has %d bytes, the maximum is %d", ErrInvalidInvoice, len(text), maxInvoiceURISize)
 	}
-	invoice, err := parseInvoiceFields(strings.ReplaceAll(strings.Trim(text, " \t\r\n\u00a0\u200b\ufeff<>\"'"), "&amp;", "&"))
+	uri := lineBreakPattern.ReplaceAllString(strings.Trim(text, " \t\r\n\u00a0\u200b\ufeff<>\"'`\u2018\u2019\u201c\u201d"), "")
+	invoice, err := parseInvoiceFields(strings.ReplaceAll(uri, "&amp;", "&"))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidInvoice, err)
 	}
@@ -83,9 +87,10 @@ func parseInvoiceFields(uri string) (_ *Invoice, err error) {
 	if invoice.Recipient, err = protocol.ParseChecksummedAddress(strings.TrimSuffix(address, "/")); err != nil {
 		return nil, fmt.Errorf("the recipient: %w", err)
 	}
-	values, err := url.ParseQuery(query)
-	if err != nil {
-		return nil, err
+	values := url.Values{}
+	for pair := range strings.SplitSeq(query, "&") { // url.ParseQuery fails for a malformed parameter, even an unknown one
+		name, value, _ := strings.Cut(pair, "=")
+		values.Add(unescapeParameter(name), unescapeParameter(value))
 	}
 	for _, name := range []string{"amount", "reference", "expires", "chain"} {
 		if len(values[name]) != 1 {
@@ -104,6 +109,14 @@ func parseInvoiceFields(uri string) (_ *Invoice, err error) {
 	}
 	invoice.Reference, invoice.Expiry = values.Get("reference"), time.Unix(int64(seconds), 0).UTC()
 	return &invoice, nil
+}
+
+// unescapeParameter returns text with a malformed escape unchanged. No known parameter accepts its percent sign.
+func unescapeParameter(text string) string {
+	if unescaped, err := url.PathUnescape(text); err == nil {
+		return unescaped
+	}
+	return text
 }
 
 // BuildInvoiceRequest returns the request that pays invoice. Its idempotency key derives from the recipient and the

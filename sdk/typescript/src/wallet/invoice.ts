@@ -4,6 +4,7 @@ import { convertFailure, getElement, requireCondition } from '../errors.ts';
 import { parseChecksummedAddress, type Address } from '../protocol/address.ts';
 import { MAX_U64 } from '../protocol/codec.ts';
 import { ZERO_HASH } from '../protocol/hashes.ts';
+import type { PaymentRequest } from './request.ts';
 
 const MAX_URI_LENGTH = 1024;
 /** The end of the year 9999. */
@@ -25,6 +26,9 @@ export interface Invoice {
   readonly expiryMs: number;
 }
 
+/** The fields of a PaymentRequest that an invoice does not fix. */
+export type InvoicePaymentOptions = Omit<PaymentRequest, 'idempotencyKey' | 'recipient' | 'amount' | 'memo'>;
+
 /** Returns the canonical form of `invoice`, or throws `invalid_argument`. */
 export function normalizeInvoice({ chainId, recipient, amount, reference, expiryMs }: Invoice): Invoice {
   const hash = matchHash(chainId);
@@ -41,15 +45,24 @@ export function encodeInvoice(invoice: Invoice): string {
   return `bucketchain:${recipient}?amount=${amount}&reference=${encodeURIComponent(reference)}&expires=${expiryMs / 1000}&chain=${chainId}`;
 }
 
-/** Is the inverse of `encodeInvoice`, and throws `invalid_argument`. It ignores unknown parameters, and white space, quotes and angle brackets around the URI. */
+/** Returns text with a malformed escape unchanged. No known parameter accepts its percent sign. */
+function unescapeParameter(text: string): string {
+  try {
+    return decodeURIComponent(text);
+  } catch {
+    return text;
+  }
+}
+
+/** Is the inverse of `encodeInvoice`, and throws `invalid_argument`. It ignores unknown parameters, line breaks, and white space, quotes and angle brackets around the URI. */
 export function parseInvoice(text: string): Invoice {
   return convertFailure('invalid_argument', 'the payment request is not valid', () => {
     requireCondition(text.length <= MAX_URI_LENGTH, 'invalid_argument', `it has ${text.length} characters, the maximum is ${MAX_URI_LENGTH}`);
-    const uri = text.replace(/^[\s\u200b<>"']+|[\s\u200b<>"']+$/g, '').replace(/&amp;/g, '&');
+    const uri = text.replace(/^[\s\u200b<>"'`\u2018\u2019\u201c\u201d]+|[\s\u200b<>"'`\u2018\u2019\u201c\u201d]+$/g, '').replace(/[ \t]*[\r\n][ \t]*/g, '').replace(/&amp;/g, '&');
     const [, recipient, query = ''] = /^bucketchain:(?:\/\/)?([^?]*?)\/?(?:\?([^]*))?$/i.exec(uri) ?? [];
     requireCondition(recipient !== undefined, 'invalid_argument', 'it does not start with "bucketchain:"');
     // React Native's URLSearchParams cannot parse a query.
-    const pairs = query.split('&').map((pair) => pair.split(/=([^]*)/, 2).map(decodeURIComponent));
+    const pairs = query.split('&').map((pair) => pair.split(/=([^]*)/, 2).map(unescapeParameter));
     const getParameter = (name: string) => {
       const values = pairs.filter(([key]) => key === name).map(([, value = '']) => value);
       requireCondition(values.length === 1, 'invalid_argument', `it has the parameter ${name} ${values.length} times, expected once`);
