@@ -24,7 +24,8 @@ type reconciliation struct {
 
 // reconcileOrders compares every order with a statement, which proves that it lacks no transfer.
 func (s *shop) reconcileOrders(request *http.Request) (any, error) {
-	statement, err := s.light.GetStatement(request.Context(), s.address, client.StatementOptions{})
+	// A successor chain proves nothing before its number 1.
+	statement, err := s.light.GetStatement(request.Context(), s.address, client.StatementOptions{FromNumber: 1})
 	if err != nil {
 		return nil, err
 	} else if !statement.IsComplete {

@@ -32,7 +32,8 @@ func (s *invoiceSearch) readStatement(ctx context.Context, lightClient *client.C
 	if _, err := lightClient.BuildInvoiceRequest(s.invoice); err != nil {
 		return err
 	}
-	options := client.StatementOptions{FromTime: s.from.startTime, FromNumber: s.from.number}
+	// The request names this chain, so the range need not reach a predecessor.
+	options := client.StatementOptions{FromTime: s.from.startTime, FromNumber: max(s.from.number, 1)}
 	if options.Start, err = readGenesisCheckpoint(lightClient.Chain(), s.network.locateGenesis(), s.invoice.Recipient); err != nil {
 		return err
 	}
@@ -94,15 +95,14 @@ func newWalletRefundCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	output, flags := NewOutput(command), addPayerFlags(command)
+	flags.sponsor.addFlags(command)
+	command.Flags().Lookup("new-id").Usage = "state that no other wallet with this key is refunding the request, so that only the statement is searched for earlier refunds"
 	search := addInvoiceSearchFlags(command, flags.network)
 	includesPaid := command.Flags().Bool("all", false, "also refund the transfer that paid the request")
 	timeout := command.Flags().Duration("timeout", defaultSendTimeout, "longest wait for the receipts")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if search.invoice, err = client.ParseInvoice(arguments[0]); err != nil {
 			return err
-		}
-		if flags.request.IsNewKey {
-			return errors.New("--new-id does not apply to a refund, whose ID every wallet derives")
 		}
 		merchant, err := flags.openPayer(command, *timeout, false)
 		if err != nil {
@@ -139,7 +139,7 @@ func (s *invoiceSearch) refundPayments(ctx context.Context, merchant payer, opti
 	if len(requests) == 0 {
 		return nil
 	}
-	sender, err := merchant.client.OpenSender(ctx, merchant.key, client.SenderOptions{IsKeyUnused: merchant.isKeyUnused})
+	sender, err := merchant.client.OpenSender(ctx, merchant.key, client.SenderOptions{IsKeyUnused: merchant.isKeyUnused, Sponsor: merchant.sponsor})
 	if err != nil {
 		return err
 	}

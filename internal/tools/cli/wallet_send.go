@@ -179,7 +179,6 @@ func addTermsFlags(command *cobra.Command, flags *payerFlags) *termsFlags {
 	f := &termsFlags{payer: flags, transfer: addTransferFlags(command)}
 	command.Flags().StringVar(&flags.request.IdempotencyKey, "id", "", "idempotency `key`, such as an order number: the same key never pays twice, unless --new-id is passed for one that another wallet has used (default: a fresh one)")
 	f.uri = addInvoiceFlag(command, "pay this payment request, once; with --amount, only if that is its amount")
-	command.MarkFlagsMutuallyExclusive("request", "new-id")
 	command.MarkFlagsOneRequired("to", "to-test-account", "request")
 	command.MarkFlagsOneRequired("amount", "request")
 	return f
