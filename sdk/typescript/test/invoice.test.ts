@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { getElement } from '../src/errors.ts';
-import { buildRefundRequest, deriveInvoiceKey, encodeInvoice, formatAmount, InvoiceLedger, MemoryStorage, parseInvoice, Wallet, type Invoice, type Payment } from '../src/node.ts';
+import { buildPayment, buildRefundRequest, deriveInvoiceKey, encodeInvoice, formatAmount, InvoiceLedger, MemoryStorage, parseInvoice, signPreparedPayment, submitPayment, Wallet, type Invoice, type Payment } from '../src/node.ts';
 import { MockNetwork } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner, INITIAL_BALANCE, TestChain } from './support/test-chain.ts';
 
@@ -88,4 +88,27 @@ test('amounts have the unit of the latest configuration', async () => {
   network.addEpoch();
   await client.getLatestBlock();
   assert.deepEqual([1250n, 5n, -5n].map((amount) => formatAmount(client.chain, amount)), ['12.50 INR', '0.05 INR', '-0.05 INR']);
+});
+
+test('a new storage pays an invoice without its history only with isNewKey', async () => {
+  const network = new MockNetwork();
+  await (await openWallet(network, 0)).send({ idempotencyKey: 'earlier', recipient: getTestAddress(2), amount: 1n });
+  const fetch: typeof network.fetch = (url, options) => (new Request(url).url.includes('/transactions?') ? Promise.resolve(new Response('{}', { status: 403 })) : network.fetch(url, options));
+  const wallet = new Wallet(await network.openClient({ fetch }), getTestSigner(0));
+  const invoice = createInvoice(network);
+  await assert.rejects(wallet.payInvoice(invoice), { code: 'incomplete_history' });
+  assert.equal((await wallet.payInvoice(invoice, { isNewKey: true })).state, 'final');
+});
+
+test('an invoice is built for an offline key only before its expiry, and is paid once', async () => {
+  const network = new MockNetwork();
+  const [invoice, signer] = [createInvoice(network), getTestSigner(0)];
+  const request = { idempotencyKey: deriveInvoiceKey(invoice), recipient: invoice.recipient, amount: invoice.amount, memo: invoice.reference };
+  await assert.rejects(buildPayment(await network.openClient(), signer.publicKey, request), { code: 'too_late' });
+  const { prepared } = await buildPayment(await network.openClient(), signer.publicKey, invoice);
+  assert.ok(prepared && prepared.transfer.expiry <= network.blocks.length + HOUR_MS / network.testChain.chain.parameters.blockIntervalMs);
+  const { id, state } = await submitPayment(await network.openClient(), await signPreparedPayment(prepared, signer));
+  assert.deepEqual([state, (await (await openWallet(network, 0)).payInvoice(invoice)).id], ['final', id]);
+  advanceChainTime(network);
+  await assert.rejects(buildPayment(await network.openClient(), getTestSigner(2).publicKey, invoice), { code: 'too_late' });
 });

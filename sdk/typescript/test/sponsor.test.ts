@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { BucketchainError, buildPayment, createKeySponsor, formatPreparedPayment, MemoryStorage, parsePreparedPayment, signPreparedPayment, submitPayment, Wallet, type BuildOptions, type PaymentRequest, type PreparedPayment, type Sponsor, type SponsorshipRequest, type SubmitOptions } from '../src/node.ts';
+import { BucketchainError, buildPayment, createKeySponsor, formatPreparedPayment, MemoryStorage, parsePreparedPayment, signPreparedPayment, submitPayment, Wallet, type BuildOptions, type PaymentRequest, type PreparedPayment, type Signer, type Sponsor, type SponsorshipRequest, type SubmitOptions } from '../src/node.ts';
 import { verifyTransfer, verifyTransferSignature } from '../src/protocol/transfer.ts';
 import { getLatestEpoch } from '../src/protocol/chain.ts';
 import { MockNetwork } from './support/mock-network.ts';
@@ -143,5 +143,25 @@ test('no changed character of a file changes its payment', async () => {
       assert.ok(error instanceof BucketchainError && error.code === 'invalid_encoding');
     }
     assert.deepEqual(parsed, prepared);
+  }
+});
+
+test('a signer that hangs blocks the wallet only until the wait ends, and its late signature is not sent', async () => {
+  for (const isSponsored of [false, true]) {
+    const [network, key] = [createNetwork(), getTestSigner(0)];
+    const prompts: { signal?: AbortSignal; confirm: () => void }[] = [];
+    let isHanging = true;
+    const signMessage: Signer['signMessage'] = async (message, _, signal) => {
+      if (isHanging) await new Promise<void>((confirm) => prompts.push({ signal, confirm }));
+      return key.signMessage(message);
+    };
+    const wallet = new Wallet(await network.openClient(), { publicKey: key.publicKey, signMessage }, isSponsored ? { sponsor: await createSponsor(network) } : {});
+    const { state, detail } = await wallet.send(ORDER, { timeoutMs: 3000 });
+    assert.deepEqual([state, detail?.includes('signer'), prompts.map(({ signal }) => signal?.aborted)], ['queued', true, [true]]);
+    assert.ok(await wallet.cancelPayment(ORDER.idempotencyKey));
+    isHanging = false;
+    prompts[0]?.confirm();
+    assert.equal((await wallet.send({ ...ORDER, idempotencyKey: 'next', amount: 7n })).transfer?.nonce, 0n);
+    assert.equal(listChanges(network)[1], 7n);
   }
 });

@@ -25,8 +25,8 @@ export function buildSignedMessage({ purpose, chainId, transfer }: SigningContex
 /** An Ed25519 key. An app may implement it on a hardware key store. */
 export interface Signer {
   readonly publicKey: Hex;
-  /** A wallet always passes `context`. */
-  signMessage(message: Uint8Array, context?: SigningContext): Uint8Array | Promise<Uint8Array>;
+  /** A wallet always passes `context`. It discards a signature that comes after `signal` has aborted, so a device should then close its prompt. */
+  signMessage(message: Uint8Array, context?: SigningContext, signal?: AbortSignal): Uint8Array | Promise<Uint8Array>;
 }
 
 /** Returns a new 32-byte Ed25519 seed. It needs `crypto.getRandomValues`. */
@@ -51,8 +51,8 @@ export function createSigner(seed: Uint8Array): Signer {
 }
 
 /** Verifies what an external signer returns, because an invalid transfer would hold its nonce until its expiry. */
-export async function requestSignature(signer: Signer, context: SigningContext): Promise<Uint8Array> {
-  const signature = await signer.signMessage(buildSignedMessage(context), context);
+export async function requestSignature(signer: Signer, context: SigningContext, signMessage: Signer['signMessage'] = signer.signMessage.bind(signer)): Promise<Uint8Array> {
+  const signature = await signMessage(buildSignedMessage(context), context);
   if (!builtInSigners.has(signer)) verifyEd25519(signer.publicKey, buildSignedMessage(context), signature);
   return signature;
 }

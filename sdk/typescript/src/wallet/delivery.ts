@@ -100,7 +100,7 @@ export class Delivery {
     const { store, signer, deliveries } = this.context;
     const { pendingKeys } = this.tracker;
     await this.tracker.updatePayments();
-    const openPayments = pendingKeys.size > 0 ? await store.fillNonceGaps(signer.signPayments) : [];
+    const openPayments = pendingKeys.size > 0 ? await store.fillNonceGaps(signer.signPayments.bind(signer, this.signal)) : [];
     const isPending = this.tracker.createPendingFilter();
     const maxNonce = openPayments.filter(isPending).reduce((max, { transfer }) => (transfer.nonce > max ? transfer.nonce : max), -1n);
     // A queued payment waits for every open one that can still execute.

@@ -9,6 +9,7 @@ import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
 import { splitMemo } from '../protocol/reference.ts';
 import { Transfer, type UnsignedTransfer } from '../protocol/structures.ts';
 import { deriveFeePayer, requestSignature, verifyTransferSignature, type Signer } from '../protocol/transfer.ts';
+import { deriveInvoiceKey, type Invoice, type InvoicePaymentOptions } from './invoice.ts';
 import type { Payment } from './payment.ts';
 import type { PaymentRequest } from './request.ts';
 import type { Sponsor } from './sponsor.ts';
@@ -30,6 +31,9 @@ export interface PreparedPayment {
   readonly requestSignature?: Uint8Array;
 }
 
+type RequestOrInvoice = PaymentRequest | (Invoice & InvoicePaymentOptions);
+
+const getIdempotencyKey = (request: RequestOrInvoice) => ('idempotencyKey' in request ? request.idempotencyKey : deriveInvoiceKey(request));
 const isSigned = ({ transfer }: PreparedPayment) => transfer.signature.some((byte) => byte !== 0);
 const hasReference = ({ senderKey, memo }: UnsignedTransfer, idempotencyKey: string) => splitMemo(memo).reference === deriveCanonicalReference(senderKey, idempotencyKey);
 const createOfflineError = () => new BucketchainError('unavailable', 'the key is offline, and the wallet needs another transfer first');
@@ -66,15 +70,16 @@ export async function signPreparedPayment(prepared: PreparedPayment, signer: Sig
 }
 
 /** Is `send`, but leaves no new payment in the queue, where a wallet with the key would sign it. It throws `unavailable` for one that was still queued. */
-async function sendWithoutQueueing(wallet: Wallet, request: PaymentRequest, options: WaitOptions): Promise<Payment> {
-  const isQueued = async () => (await wallet.getPayment(request.idempotencyKey))?.state === 'queued';
-  requireCondition(!(await isQueued()), 'idempotency_conflict', `a wallet on this storage has queued ${JSON.stringify(request.idempotencyKey)}`);
+async function sendWithoutQueueing(wallet: Wallet, request: RequestOrInvoice, options: WaitOptions): Promise<Payment> {
+  const idempotencyKey = getIdempotencyKey(request);
+  const isQueued = async () => (await wallet.getPayment(idempotencyKey))?.state === 'queued';
+  requireCondition(!(await isQueued()), 'idempotency_conflict', `a wallet on this storage has queued ${JSON.stringify(idempotencyKey)}`);
   try {
-    const payment = await wallet.send(request, options);
+    const payment = await ('idempotencyKey' in request ? wallet.send(request, options) : wallet.payInvoice(request, { ...request, ...options }));
     requireCondition(payment.state !== 'queued' && payment.state !== 'unsent', 'unavailable', `the payment's turn did not come, and nothing was sent: ${payment.detail ?? 'earlier payments are open'}`);
     return payment;
   } finally {
-    if (await isQueued()) await wallet.cancelPayment(request.idempotencyKey);
+    if (await isQueued()) await wallet.cancelPayment(idempotencyKey);
   }
 }
 
@@ -84,10 +89,10 @@ export interface BuildOptions extends Pick<WalletOptions, 'sponsor' | 'expiryBlo
   after?: PreparedPayment;
 }
 
-/** Makes every check of `Wallet.send` for the account of `publicKey`, and returns the transfer that it would sign. If the key has a payment that is not to be retried, it returns that as `existing`. */
-export async function buildPayment(client: LightClient, publicKey: Hex, request: PaymentRequest, options: BuildOptions = {}): Promise<{ prepared: PreparedPayment; existing?: undefined } | { prepared?: undefined; existing: Payment }> {
+/** Makes every check of `Wallet.send` or `payInvoice` for the account of `publicKey`, and returns the transfer that it would sign. If the key has a payment that is not to be retried, it returns that as `existing`. */
+export async function buildPayment(client: LightClient, publicKey: Hex, request: RequestOrInvoice, options: BuildOptions = {}): Promise<{ prepared: PreparedPayment; existing?: undefined } | { prepared?: undefined; existing: Payment }> {
   const { after, expiryBlocks = Math.floor(DEFAULT_EXPIRY_MS / client.chain.parameters.blockIntervalMs) } = options;
-  const [chainId, senderKey, { idempotencyKey }] = [client.chain.id, parseHash(publicKey, 'publicKey'), request];
+  const [chainId, senderKey, idempotencyKey] = [client.chain.id, parseHash(publicKey, 'publicKey'), getIdempotencyKey(request)];
   const isOtherPayment = !after || (after.chainId === chainId && after.transfer.senderKey === senderKey && canonicalizeText(after.idempotencyKey) !== canonicalizeText(idempotencyKey));
   requireCondition(isOtherPayment, 'invalid_argument', 'after is not another payment of this account and chain');
   const built: Error & { draft?: UnsignedTransfer } = new Error('the transfer is built');
@@ -122,6 +127,7 @@ export async function submitPayment(client: LightClient, prepared: PreparedPayme
   const id = computeTransferId(chainId, transfer);
   const signer: OfflineSigner = {
     publicKey: senderKey,
+    hasSignedTransfer: true,
     signMessage(_, context) {
       if (!context || computeTransferId(chainId, context.transfer) !== id) throw createOfflineError();
       return context.purpose === 'transfer' ? transfer.signature : (prepared.requestSignature ?? new Uint8Array(64));

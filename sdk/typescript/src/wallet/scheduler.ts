@@ -20,8 +20,7 @@ const MIN_FILLER_LIMIT = 8;
 const countReservationBlocks = ({ chain }: LightClient) => Math.max(Math.ceil(RESERVATION_LIFETIME_MS / chain.parameters.blockIntervalMs), MIN_RESERVATION_BLOCKS);
 
 /** Decides when the payments of one wallet are signed. */
-export class Scheduler implements SigningPolicy {
-  readonly signPayments: SigningPolicy['signPayments'];
+export class Scheduler {
   private readonly client: LightClient;
   private readonly signer: PaymentSigner;
   private readonly waiting: WaitingPayments;
@@ -30,7 +29,6 @@ export class Scheduler implements SigningPolicy {
   constructor(client: LightClient, signer: PaymentSigner, waiting: WaitingPayments, isOnlyDevice: boolean) {
     this.client = client;
     this.signer = signer;
-    this.signPayments = signer.signPayments;
     this.waiting = waiting;
     this.isOnlyDevice = isOnlyDevice;
   }

@@ -140,7 +140,7 @@ export class PaymentSigner {
     requireCondition(!this.options.sponsor || version >= 3 || unsigned.length === 0, 'invalid_argument', `a sponsor needs protocol version 3, the chain has version ${version}`);
     await this.requireUniqueTerms(unsigned);
     // A prepared transfer has its invoice's deadline in its expiry.
-    for (const { idempotencyKey } of 'replaceDraft' in this.options.signer ? [] : unsigned) {
+    for (const { idempotencyKey } of 'hasSignedTransfer' in this.options.signer ? [] : unsigned) {
       requireCondition((await this.deadlines.getLastNumber(idempotencyKey)) > (this.estimateNumber() ?? client.latestHeader.number), 'too_late', `payment ${JSON.stringify(idempotencyKey)}: the payment request has expired, and nothing was signed`);
     }
     const reservationFee = source === 'required' ? await this.computeReservationFee(unsigned) : 0n;
@@ -168,14 +168,14 @@ export class PaymentSigner {
     return (this.estimateNumber() ?? this.options.client.latestHeader.number) + BigInt(blockCount);
   }
 
-  readonly signPayments = async (payments: PaymentTerms[], nonces: Iterator<bigint, never>, state: WalletState): Promise<PaymentRecord[]> => {
+  async signPayments(signal: AbortSignal, payments: PaymentTerms[], nonces: Iterator<bigint, never>, state: WalletState): Promise<PaymentRecord[]> {
     const { client: { chain }, signer, sponsor, waiting } = this.options;
     const drafts: TransferFields[] = [];
     for (const { idempotencyKey, recipient, amount, fee, memo, expiry = this.computeExpiry() } of payments) {
       const [lastNumber, reference] = [await this.deadlines.getLastNumber(idempotencyKey), waiting.getReference(idempotencyKey)];
       drafts.push({ senderKey: signer.publicKey, recipient, amount, fee, nonce: nonces.next().value, expiry: expiry < lastNumber ? expiry : lastNumber, memo: joinMemo(memo, reference) });
     }
-    return (await signDrafts(chain.id, drafts, signer, sponsor)).map((transfer, index) => {
+    return (await signDrafts(chain.id, drafts, signer, sponsor, signal)).map((transfer, index) => {
       const { idempotencyKey, allowSameTerms, firstNonce = 0n, isKeyRandom = false } = getElement(payments, index);
       const record = { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, firstNonce, isReceived: false, hasCachedNonce: this.hasCachedNonce, allowSameTerms };
       this.confirmation.observeSignature(record, this.isNonceConfirmed(state), isKeyRandom);
@@ -184,7 +184,7 @@ export class PaymentSigner {
       waiting.removePayment(idempotencyKey);
       return record;
     });
-  };
+  }
 
   /** Returns the amounts of `payments`, and their fees unless a sponsor pays those. */
   computeCost(payments: PaymentTerms[]): bigint {

@@ -8,7 +8,7 @@ import type { VerifiedAccount } from '../protocol/receipt.ts';
 import type { Signer } from '../protocol/transfer.ts';
 import { Delivery, type WalletContext } from './delivery.ts';
 import { fetchImportedReceipts, listImportedPayments } from './imported-receipts.ts';
-import { deriveInvoiceKey, normalizeInvoice, type Invoice } from './invoice.ts';
+import { deriveInvoiceKey, normalizeInvoice, type Invoice, type InvoicePaymentOptions } from './invoice.ts';
 import { watchChain } from './monitor.ts';
 import { PaymentStore, type CallStart } from './payment-store.ts';
 import { describePayment, describeUnsigned, type Payment } from './payment.ts';
@@ -106,11 +106,11 @@ export class Wallet {
   }
 
   /** Is `send` for an invoice, which the account pays once on all its devices. An unpaid one that has expired throws `too_late`, or leaves the queue. */
-  async payInvoice(invoice: Invoice, options: WaitOptions & Omit<PaymentRequest, 'idempotencyKey' | 'recipient' | 'amount' | 'memo' | 'isNewKey'> = {}): Promise<Payment> {
+  async payInvoice(invoice: Invoice, options: WaitOptions & InvoicePaymentOptions = {}): Promise<Payment> {
     const [{ chainId, recipient, amount, reference, expiryMs }, idempotencyKey] = [normalizeInvoice(invoice), deriveInvoiceKey(invoice)];
     requireCondition(chainId === this.client.chain.id, 'wrong_chain', `the payment request is for chain ${chainId}, and this wallet is on ${this.client.chain.id}`);
     await this.signer.deadlines.saveDeadline(idempotencyKey, expiryMs);
-    return this.send({ ...options, idempotencyKey, recipient, amount, memo: reference, isNewKey: false }, options);
+    return this.send({ ...options, idempotencyKey, recipient, amount, memo: reference }, options);
   }
 
   /**
@@ -168,10 +168,10 @@ export class Wallet {
     });
   }
 
-  /** Signs the payments whose turn it is, and queues the others. It queues all while the sponsor is down. */
-  private async signOrQueuePayments(payments: PaymentTerms[], source: CallStart | 'queue', tracker: PaymentTracker): Promise<void> {
+  /** Signs the payments whose turn it is, and queues the others. It queues all while the sponsor is down, or if `signal` aborts before the signer answers. */
+  private async signOrQueuePayments(payments: PaymentTerms[], source: CallStart | 'queue', tracker: PaymentTracker, signal: AbortSignal): Promise<void> {
     try {
-      await this.store.addPayments(payments, source, this.scheduler);
+      await this.store.addPayments(payments, source, { selectPayments: this.scheduler.selectPayments, signPayments: this.signer.signPayments.bind(this.signer, signal) });
     } catch (error) {
       if (!hasErrorCode(error, 'unavailable')) throw error;
       tracker.progress.detail = error.message;
@@ -251,7 +251,7 @@ export class Wallet {
     const newPayments = payments.filter((_, index) => !queuedPayments[index]);
     const isOnline = await this.checkPaymentsIfOnline(newPayments, tracker, signal, 'recent');
     this.signer.confirmation.observeRequests(newPayments);
-    await (isOnline ? this.signOrQueuePayments(newPayments, start, tracker) : this.store.addPayments(newPayments, start));
+    await (isOnline ? this.signOrQueuePayments(newPayments, start, tracker, signal) : this.store.addPayments(newPayments, start));
     // An imported payment is reported after the wait for its receipt, which must not delay the others.
     const importedKeys = (await listImportedPayments(this.client, this.store, [...termsByKey.keys()])).map(({ idempotencyKey }) => idempotencyKey);
     for (const idempotencyKey of importedKeys) tracker.pendingKeys.delete(idempotencyKey);
@@ -313,7 +313,7 @@ export class Wallet {
     if (queuedPayments.length === 0) return;
     const accepted = await this.checkQueuedPayments(queuedPayments, tracker, signal, 'read');
     if (accepted.length === 0) return;
-    await this.signOrQueuePayments(accepted, 'queue', tracker);
+    await this.signOrQueuePayments(accepted, 'queue', tracker, signal);
     const stillQueued = (await this.store.findQueuedPayments(accepted.map(({ idempotencyKey }) => idempotencyKey))).flatMap((terms) => terms ?? []);
     if (stillQueued.length > 0) tracker.progress.detail = this.scheduler.describeReservation(await this.store.readReservations(), stillQueued) ?? tracker.progress.detail;
   }
