@@ -40,12 +40,15 @@ An epoch opens only once its parent is final, so no instance has two producer se
 `TestSeeds -epoch-duration 4s -churn` has two founders exit and two leaves deposit under the usual faults. `-producer-changes` gives each epoch a new seal key and producer order, and omits a producer from every second one.
 The scenarios `pool-churn`, `replace-pool` and `replace-producer` run real processes.
 
+430 seeds with both flags passed: 250 at depth 2, 120 at depth 1, and 60 with `-leaves`. With 20,000 checkers on 40 hosts and blocks of 500 ms, 1,001 checkers left and one joined in nine epochs,
+and the longest gap between final blocks was 541 ms (`pool-churn --checkers 20000 --buckets 100 --hosts 36 --leaf-hosts 4 --block-interval 500ms --epoch-duration 8s --rate 200`, one run on a shared AMD EPYC).
+
 The planted bugs found a real one. Two unrelated mutations ended in the same panic: the rebuild of a block that is not final had the number 0, and so the genesis hosts, but the committees of a smaller pool.
 240 seeds without a mutation had missed it. They also showed that no promise noticed a waiting bond that cannot connect, because its refund is legal. A host that has run since healing must now be admitted.
 
 ## Limits
 
-- Nothing here was measured with a pool of 20,000.
+- No pool changed with more than 41 hosts, or on more than one machine.
 - A node keeps the hosts of each epoch that changed the pool until it restarts, and computes its budget of sockets only at the start.
 - A change of the pool resets the rankings of homes and the window of participation, and the copies of last numbers are sent again.
 - The simulation's producers are all founders. Only `replace-producer` has one with a new key.
