@@ -39,6 +39,8 @@ It accuses only the committee of the first proven bucket of a block. Votes that 
 
 Most code already read parameters from a block's epoch. What had been computed at the start now follows too: stall and age limits, vote budgets, list caches and the capacity estimate.
 The mempool verifies a transfer once, so a higher `min_fee` evicts before any block in flight can need it, and execution checks the fee again. Otherwise honest producers would seal an invalid bucket.
+A wallet reuses its last account for 2 minutes. With short epochs an idle one missed the announcement and the boundary, and signed a fee that could only expire.
+Both clients now reuse it for at most half a grace period, which changes nothing for epochs of 96 minutes or more.
 
 ## Checks
 

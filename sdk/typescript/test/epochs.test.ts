@@ -221,6 +221,20 @@ test('a wallet pays the min_fee and uses the interval of an epoch that it learns
   assert.equal((await second.send(REQUEST)).transfer?.fee, 50n);
 });
 
+test('with short epochs, a wallet that was idle while min_fee rose pays the new one', { timeout: 60_000 }, async (context) => {
+  const network = createNetwork(0, { minFee: 1n });
+  network.addEpoch({ epochDurationMs: 1_200_000n });
+  network.addBlock();
+  const wallet = new Wallet(await network.openClient(), getTestSigner(0));
+  await wallet.send({ ...REQUEST, isNewKey: true });
+  network.addEpoch({ parameters: { minFee: 5n } });
+  network.addBlock();
+  const resumeTimeMs = Date.now() + 30_000;
+  context.mock.method(Date, 'now', () => resumeTimeMs);
+  network.testChain.getTimeMs = () => resumeTimeMs;
+  assert.equal((await wallet.send({ ...REQUEST, idempotencyKey: 'later', isNewKey: true })).transfer?.fee, 5n);
+});
+
 test('a named fee is compared with the min_fee of the latest epoch, not with an outdated one', async () => {
   const network = createNetwork(1, { minFee: 5n });
   network.addEpoch({ parameters: { minFee: 2n } });

@@ -3,7 +3,7 @@ import type { LightClient } from '../client/light-client.ts';
 import { Backoff, sleep, startStopwatch } from '../client/timers.ts';
 import { BucketchainError, describeError, getElement, hasErrorCode, requireCondition } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
-import { getLatestEpoch } from '../protocol/chain.ts';
+import { getLatestEpoch, type Chain } from '../protocol/chain.ts';
 import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
 import { joinMemo, splitMemo } from '../protocol/reference.ts';
@@ -26,6 +26,12 @@ import type { WaitingPayments } from './waiting-payments.ts';
 
 /** How long a verified account is reused, which saves a round trip and a certificate. */
 const MAX_ACCOUNT_AGE_MS = 120_000;
+
+/** Returns at most half a grace period, so that a higher `min_fee` cannot be announced and apply between two reads. */
+function computeMaxAccountAgeMs(chain: Chain): number {
+  const durationMs = getLatestEpoch(chain).configuration?.epochDurationMs;
+  return durationMs === undefined ? MAX_ACCOUNT_AGE_MS : Math.min(MAX_ACCOUNT_AGE_MS, Math.max(Number(durationMs) / 24, 1000) / 2);
+}
 
 /** The most open payments whose receipts are requested by ID after a failed search of the history. */
 const MAX_RECEIPT_LOOKUP_COUNT = 16;
@@ -224,7 +230,7 @@ export class PaymentSigner {
   private async canReuseAccount(payments: PaymentTerms[]): Promise<boolean> {
     const { store, isOnlyDevice } = this.options;
     if (payments.some(({ allowRetry }) => allowRetry) || (isOnlyDevice && !this.isNonceConfirmed(await store.readState()))) return false;
-    return this.getHeadAgeMs() <= MAX_ACCOUNT_AGE_MS && this.isBalanceCurrent && this.isFunded(payments);
+    return this.getHeadAgeMs() <= computeMaxAccountAgeMs(this.options.client.chain) && this.isBalanceCurrent && this.isFunded(payments);
   }
 
   /** Reports whether the available balance covers `payments`, `extraFee` and the other checked payments. */

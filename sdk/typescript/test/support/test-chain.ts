@@ -55,6 +55,7 @@ const computeStateRoot = (accounts: Accounts) => hashAccounts(accounts, [...acco
 
 /** How an epoch differs from the one before it. */
 export interface EpochChange {
+  epochDurationMs?: bigint;
   /** Indexes of the previous pool. */
   removed?: number[];
   /** Indexes of the new pool, which get new keys. */
@@ -118,12 +119,12 @@ export class TestChain {
   }
 
   /** Adds the epoch from `firstNumber` on. The first one migrates the chain to version 3. Later blocks of the previous epoch announce it. */
-  addEpoch(firstNumber: bigint, { removed = [], added = [], parameters }: EpochChange = {}): EpochRecord {
+  addEpoch(firstNumber: bigint, { removed = [], added = [], parameters, epochDurationMs = 86_400_000n }: EpochChange = {}): EpochRecord {
     const { id, spec } = this.chain;
     const latest = getLatestEpoch(this.chain);
     const pool = getElement(this.pools, latest.index).filter((_, index) => !removed.includes(index));
     for (const index of added) pool.splice(index, 0, this.keyCount++);
-    const settings = { version: 3, sequence: 0n, sealKey: spec.sealKey, epochDurationMs: 86_400_000n, unbondingEpochs: 2n, bondAmount: 100n, producerShare: 0n, unit: { name: new TextEncoder().encode('INR'), decimals: 2 }, minCommitteeSize: 1n };
+    const settings = { version: 3, sequence: 0n, sealKey: spec.sealKey, epochDurationMs, unbondingEpochs: 2n, bondAmount: 100n, producerShare: 0n, unit: { name: new TextEncoder().encode('INR'), decimals: 2 }, minCommitteeSize: 1n };
     const configuration = { ...settings, parameters: { ...latest.parameters, ...parameters }, producers: spec.producers.map((producer) => ({ ...producer, payoutAddress: getTestAddress(0) })) };
     const record = {
       previousHash: latest.index === 0 ? id : latest.hash,
