@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -84,7 +85,7 @@ func executeSiteOutage(ctx context.Context, r *Run) error {
 			healthyMS := r.computeMedianQuantileMS(healthyTime.Add(siteSettlingTime), siteWindowDuration, 0.99)
 			r.Measure("healthy.receipt_p99_ms", healthyMS)
 			r.Measure("outage.first_3_s.receipt_p99_ms", r.computeP99MS(r.listLoadOutcomes(start.time, start.time.Add(siteSettlingTime))))
-			r.ExpectAtMost("outage.receipt_p99_ms", r.computeMedianQuantileMS(start.time.Add(siteSettlingTime), siteWindowDuration, 0.99), maxOutageSlowdown*healthyMS+outageMarginMS)
+			r.ExpectAtMost("outage.receipt_p99_ms", r.computeMedianQuantileMS(start.time.Add(siteSettlingTime), siteWindowDuration, 0.99), math.Round(maxOutageSlowdown*healthyMS+outageMarginMS))
 		})
 		return Sleep(ctx, phaseDuration)
 	}})
