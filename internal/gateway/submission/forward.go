@@ -19,6 +19,9 @@ const (
 	forwardTimeout = 2 * time.Second
 	// refusalTimeout is how long after one source's refusal the other may still accept.
 	refusalTimeout = 250 * time.Millisecond
+	// One more source receives a batch after each silenceTimeout in which its sources have answered no batch at all.
+	// An overloaded source still answers older ones, so overload adds no copy.
+	silenceTimeout = 250 * time.Millisecond
 )
 
 var (
@@ -30,26 +33,46 @@ var (
 // verifiedCodes are the refusals that SubmitTransfers has ruled out. An upstream that gives one is a block ahead, or lies.
 var verifiedCodes = []api.ErrorCode{api.CodeNonceUsed, api.CodeExpired, api.CodePruned, api.CodeInvalidTransfer}
 
-// forwardBatch returns zero IDs, and a nil error for each transfer that any source accepts. A source that fails is replaced by the next.
+// forwardBatch returns zero IDs, and a nil error for each transfer that any source accepts.
 func (f *Forwarder) forwardBatch(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
 	f.forwardedBatches.Inc()
 	f.forwardedTransfers.Add(float64(len(transfers)))
+	return make([]protocol.Hash, len(transfers)), submitToSources(f.Upstreams.RankNodes(false), transfers)
+}
+
+func countAnswers(nodes []*upstream.Node) (count uint64) {
+	for _, node := range nodes {
+		count += node.SubmissionAnswerCount.Load()
+	}
+	return count
+}
+
+// submitToSources returns the best answer for each transfer. A node that fails is replaced by the next.
+func submitToSources(nodes []*upstream.Node, transfers []protocol.Transfer) []error {
 	encoded, errs := make([][]byte, len(transfers)), make([]error, len(transfers))
 	for index := range transfers {
 		encoded[index], errs[index] = protocol.Encode(&transfers[index]), errNoUpstream
 	}
-	nodes := f.Upstreams.RankNodes(false)
-	answers := make(chan []error, len(nodes))
+	answers, silence := make(chan []error, len(nodes)), time.NewTimer(silenceTimeout)
+	defer silence.Stop()
 	var timeout <-chan time.Time
-	for activeCount, answerCount := 0, 0; cmp.Or(errs...) != nil; activeCount-- {
-		for ; activeCount+answerCount < copyCount && len(nodes) > 0; activeCount, nodes = activeCount+1, nodes[1:] {
-			go func(node *upstream.Node) { answers <- submitBatch(node, encoded) }(nodes[0])
+	var askedCount, activeCount, answerCount int
+	for requiredCount := copyCount; cmp.Or(errs...) != nil; {
+		for ; activeCount+answerCount < requiredCount && askedCount < len(nodes); activeCount, askedCount = activeCount+1, askedCount+1 {
+			go func(node *upstream.Node) { answers <- submitBatch(node, encoded) }(nodes[askedCount])
 		}
 		if activeCount == 0 {
 			break
 		}
+		silence.Reset(silenceTimeout)
+		earlierAnswerCount := countAnswers(nodes[:askedCount])
 		select {
+		case <-silence.C:
+			if answerCount == 0 && countAnswers(nodes[:askedCount]) == earlierAnswerCount {
+				requiredCount++
+			}
 		case refusals := <-answers:
+			activeCount--
 			if refusals != nil && !slices.Contains(refusals, error(errNoUpstream)) {
 				answerCount, timeout = answerCount+1, time.After(refusalTimeout)
 			}
@@ -68,10 +91,10 @@ func (f *Forwarder) forwardBatch(transfers []protocol.Transfer) ([]protocol.Hash
 				}
 			}
 		case <-timeout:
-			return make([]protocol.Hash, len(errs)), errs
+			return errs
 		}
 	}
-	return make([]protocol.Hash, len(errs)), errs
+	return errs
 }
 
 // submitBatch returns the refusal of each transfer, or no slice if the node failed or is not ready.
@@ -80,6 +103,9 @@ func submitBatch(node *upstream.Node, encoded [][]byte) []error {
 	ctx, cancel := context.WithTimeout(context.Background(), forwardTimeout)
 	defer cancel()
 	list, err := node.Submissions.SubmitTransactions(ctx, encoded, 0)
+	if ctx.Err() == nil {
+		node.SubmissionAnswerCount.Add(1)
+	}
 	refusals := make([]error, len(encoded))
 	if first, isAPIError := errors.AsType[*api.Error](err); isAPIError && isRefusal(first) {
 		for index := range refusals {

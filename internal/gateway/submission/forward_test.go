@@ -6,8 +6,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
@@ -87,4 +91,53 @@ func TestForwardedBatchGetsTheBestAnswerForEachTransfer(t *testing.T) {
 			}
 		})
 	}
+}
+
+// newDelayedNodes returns nodes that accept a batch of one transfer after their delays.
+func newDelayedNodes(delays ...time.Duration) (nodes []*upstream.Node) {
+	for _, delay := range delays {
+		transport := promhttp.RoundTripperFunc(func(request *http.Request) (*http.Response, error) {
+			select {
+			case <-request.Context().Done():
+				return nil, request.Context().Err()
+			case <-time.After(delay):
+			}
+			recorder := httptest.NewRecorder()
+			err := json.NewEncoder(recorder).Encode(api.TransactionList{Results: make([]api.TransactionResult, 1)})
+			return recorder.Result(), err
+		})
+		nodes = append(nodes, &upstream.Node{Submissions: client.NewEndpoint("http://producer.invalid", &http.Client{Transport: transport})})
+	}
+	return nodes
+}
+
+func TestTwoSilentSourcesDelayABatchByTheSilenceTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		errs := submitToSources(newDelayedNodes(time.Hour, time.Hour, 0), []protocol.Transfer{network.NewTransfer(0, 1, 1, 0)})
+		if elapsed := time.Since(startTime); errs[0] != nil || elapsed != silenceTimeout {
+			t.Errorf("the result is %v after %s, expected nil after %s", errs[0], elapsed, silenceTimeout)
+		}
+		time.Sleep(forwardTimeout)
+	})
+}
+
+func TestOverloadedSourcesCauseNoThirdCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes, transfers := newDelayedNodes(time.Second, time.Second, 0), []protocol.Transfer{network.NewTransfer(0, 1, 1, 0)}
+		var batches sync.WaitGroup
+		var earlyCount uint64
+		for index := range 30 {
+			if index == 15 { // The first batches precede every answer.
+				earlyCount = nodes[2].SubmissionAnswerCount.Load()
+			}
+			batches.Go(func() { _ = submitToSources(nodes, transfers) })
+			time.Sleep(100 * time.Millisecond)
+		}
+		batches.Wait()
+		time.Sleep(forwardTimeout)
+		if count := nodes[2].SubmissionAnswerCount.Load() - earlyCount; count > 0 {
+			t.Errorf("the third source got %d batches, expected none", count)
+		}
+	})
 }

@@ -43,7 +43,9 @@ type Node struct {
 	*client.Endpoint
 	// Submissions is the same node on other connections.
 	Submissions *client.Endpoint
-	peer        wire.Peer
+	// SubmissionAnswerCount is incremented by the user of Submissions.
+	SubmissionAnswerCount atomic.Uint64
+	peer                  wire.Peer
 	// status is nil while the node does not answer for this chain.
 	status atomic.Pointer[api.Status]
 	// roundTrip is the time.Duration that a status takes. tieBreaker is random, and orders equally near nodes.
