@@ -50,7 +50,10 @@ func TestSuccessorOfVersion3RepaysStakesAndKeepsWallets(t *testing.T) {
 	requireSuccess(t, os.Link("second/genesis.json", "genesis.json"))
 	requireRefusal(t, "hands that file over", strings.Fields("genesis verify --genesis genesis.json"+evidence)...)
 
-	startDevnet(t, "second")
+	requireRefusal(t, "--predecessor-genesis", strings.Fields("wallet verify first.bin --genesis second/genesis.json --state-dir new-phone")...)
+
+	_, manifest = startDevnet(t, "second")
+	requireRefusal(t, "--handover", strings.Fields("wallet balance --test-account 0 --genesis genesis.json --state-dir phone --endpoints "+manifest.Nodes[0].APIURL)...)
 	if output := run(send, "second"); !strings.Contains(output, "2.50 INR") {
 		t.Errorf("the successor lacks its predecessor's unit:\n%s", output)
 	}

@@ -131,6 +131,9 @@ func (f *walletNetworkFlags) openStore(ctx context.Context, config client.Config
 		return nil, err
 	}
 	opened, err := wallet.OpenClient(ctx, stateDirectory, config)
+	if errors.Is(err, protocol.ErrUnknownEpoch) {
+		return nil, fmt.Errorf("%w; if the state directory has missed epochs of a predecessor chain, pass the handover.json of each successor as --handover", err)
+	}
 	return opened, addFlagHint(err)
 }
 

@@ -43,7 +43,7 @@ func newWalletVerifyCommand() *cobra.Command {
 			err = transfer.checkReceipt(command, receipt, expected)
 		}
 		if err != nil {
-			return fmt.Errorf("%s: %w", arguments[0], err)
+			return fmt.Errorf("%s: %w", arguments[0], addFlagHint(err))
 		}
 		view, err := wallet.NewReceiptView(chain, receipt)
 		if err != nil {
