@@ -40,6 +40,9 @@ The mean fits the budget. Two things do not show in it. While the heap grows to 
 | A body file is written through one buffer, and a long message is encoded in place | Each made four copies of a block, which has 84 MB with long memos | Not timed |
 | [AVX2 kernels](avx2-signature-verification.md) | Signatures were half of the time on processors without IFMA | 14.5 µs against 8.1 |
 
+With all of them, one run of the first method gave a producer 29.3 µs and 5,400 bytes while the unchanged host took 13.2. Its user time is then 2.04 times the host's, against 2.39 to 2.57 before.
+Signatures still take 5.9 µs, probably because requests of about 10 transfers are verified alone.
+
 With 3 producers of `GOMAXPROCS=2` at 50,000/s, which is 200,000 on 8 cores, three alternating runs gave 32,294, 49,362 and 48,891 final a second before the stream's, the mutex's and the body file's changes, and 46,807, 50,000 and 50,000 after them.
 The median build was longer after them: 392 to 458 ms against 208 to 321. The load average differed by run, and two later concurrent pairs gave 422 and 407 against 245 and 526.
 
