@@ -1,6 +1,9 @@
 package protocol
 
-import "errors"
+import (
+	"cmp"
+	"errors"
+)
 
 // FraudProof holds exactly the inputs on which VerifyBucket fails, under the signature of those who vouched for them.
 type FraudProof struct {
@@ -67,6 +70,11 @@ func NewProposalFraudProof(block *BlockContext, proposer ProposerSignature, data
 		proof.Parent = &block.Parent
 	}
 	return proof
+}
+
+// GetFraudEpoch returns the epoch of the proof's block. It follows from the parent, because the header's own number may be false.
+func (c *Chain) GetFraudEpoch(proof *FraudProof) *Epoch {
+	return c.GetChildEpoch(cmp.Or(proof.Parent, &proof.Named.Header))
 }
 
 // VerifyFraudProof returns the fraud that proof demonstrates, or an error if it demonstrates none.

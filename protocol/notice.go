@@ -1,9 +1,6 @@
 package protocol
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // NoticeKind names the change that a notice asks of the next update.
 type NoticeKind uint8
@@ -173,7 +170,7 @@ func verifyInvalidVote(chain *Chain, proof *FraudProof, vote *Vote) (map[BLSKey]
 	if !proof.IsSealed || !proof.Header.IsVersion3 {
 		return nil, newInvalidError("only votes for a sealed header of protocol version 3 forfeit a stake")
 	}
-	epoch, sealed := chain.GetChildEpoch(cmp.Or(proof.Parent, &proof.Named.Header)), &SealedHeader{Header: proof.Header, Seal: proof.Seal}
+	epoch, sealed := chain.GetFraudEpoch(proof), &SealedHeader{Header: proof.Header, Seal: proof.Seal}
 	// The proof comes first, because the vote may load an old epoch's pool.
 	if _, err := chain.VerifyFraudProof(proof); err != nil {
 		return nil, err

@@ -74,7 +74,7 @@ func buildAccusations(chain *protocol.Chain, store *records.Store, record *recor
 	var notices []protocol.Notice
 	for _, block := range blocks {
 		if block.Sealed.Header == proof.Header {
-			for _, vote := range selectGuiltyVotes(chain.GetEpoch(proof.Header.Number), &block, proof.Data.Bucket) {
+			for _, vote := range selectGuiltyVotes(chain.GetFraudEpoch(&proof), &block, proof.Data.Bucket) {
 				notices = append(notices, protocol.Notice{Kind: protocol.NoticeInvalidVote, Fraud: proof, Votes: [2]protocol.Vote{vote}})
 			}
 		}
@@ -87,6 +87,9 @@ func buildAccusations(chain *protocol.Chain, store *records.Store, record *recor
 func selectGuiltyVotes(epoch *protocol.Epoch, block *records.BlockVotes, bucket uint32) (sums []protocol.Vote) {
 	committees, isAccused := epoch.NewCommittees(block.Sealed.Seed()), map[uint32]bool{}
 	for _, vote := range block.Votes {
+		if epoch.CheckVoteFields(&vote) != nil {
+			continue
+		}
 		guilty := slices.DeleteFunc(slices.Clone(committees.Draw(vote.Draw).Committee(bucket)), func(checker uint32) bool {
 			return isAccused[checker] || !hasChecker(&vote, checker)
 		})

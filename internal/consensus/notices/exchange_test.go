@@ -320,6 +320,28 @@ func TestStoredVotesForAnInvalidBucketConvictOnlyItsCommitteeWithOneNoticeForEac
 	}
 }
 
+// A sealed header's own number may be false, and name an epoch with fewer buckets or more draws than its parent's.
+func TestVotesForAHeaderWithTheNumberOfAnotherEpochConvictInTheParentsEpoch(t *testing.T) {
+	const bucket = 3
+	c := newCluster(t)
+	first := *c.Chain.GetLatestEpoch().Configuration
+	narrow, wide := first, first
+	narrow.Sequence, narrow.Parameters.BucketCount = 1, 2
+	wide.Sequence, wide.Parameters.MaxDraws = 2, 2
+	c.startEpoch(func(update *protocol.Update) { update.Configuration = c.SignConfiguration(&narrow) })
+	falseNumber := c.GetHead().Header.Number
+	c.startEpoch(func(update *protocol.Update) { update.Configuration = c.SignConfiguration(&wide) })
+	block := c.BuildEditedBlock(c.GetHead(), testchain.Edits{Header: func(header *protocol.Header) { header.Number = falseNumber }})
+	proof, store := block.BuildFraudProof(bucket), c.nodes[0].Records
+	fraud, err := c.Chain.VerifyFraudProof(proof)
+	c.requireSuccess(err)
+	_, err = store.PutFraudProof(proof, fraud)
+	c.requireSuccess(err)
+	c.requireSuccess(store.PutVotes(block.Sealed, nil, []protocol.Vote{c.Vote(block.Sealed, nil, 2, c.ListCheckers()), c.Vote(block.Sealed, nil, 0, c.ListCheckers())}))
+	committee := c.Chain.GetLatestEpoch().NewCommittees(block.Sealed.Seed()).Draw(0).Committee(bucket)
+	c.requireChanges(gracePeriod, sectionGuilty, slices.Sorted(slices.Values(committee))...)
+}
+
 // FuzzNoticeList also runs each decoded notice through verification, which must refuse it without a panic.
 func FuzzNoticeList(f *testing.F) {
 	options := testchain.NewOptions()
