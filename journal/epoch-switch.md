@@ -18,6 +18,7 @@ Only a value from the network can be ahead. It gives `ErrUnknownEpoch`, for whic
 
 **Compute, or else download.** A node that has checked the announced update already has its state. Any other asks peers for the record and then for the state, in parts of 512 KiB:
 a host's messages are limited to 6 MB, and a full bond table is larger. Requests have a rate limit for each peer.
+A silent peer once cost up to 8 s, which in 3 of 100 seeds with epochs of 4 s kept a leaf from its heartbeat or from catching up. It now costs at most a quarter of a grace period, and a late first part still counts.
 Nodes keep every `EpochProof`, but only the last three states. A lagging node fetches only the last two, and takes the older epochs from their proofs.
 
 **State that depends on the members** is keyed by `membership.Epoch.Base`, which stays the same while the pool does. Otherwise each boundary would reset

@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// A download moves to another peer if its first part takes firstPartTimeout, which doubles with each attempt up to partTimeout.
+	// A download asks another peer if its first part takes firstPartTimeout. That doubles with each attempt, up to
+	// partTimeout and a grace period / graceDivisor, so that silent peers cannot keep a host from its heartbeat.
 	firstPartTimeout = 250 * time.Millisecond
 	partTimeout      = 8 * time.Second
+	graceDivisor     = 4
 	// maxStateSize exceeds the encoding of the largest bond table with its record and payouts.
 	maxStateSize = 14 << 20
 )
@@ -32,7 +34,8 @@ func (f *Follower) startDownload() {
 	}
 	f.downloadCount.Inc()
 	f.download = &download{peer: peers[f.Random.IntN(len(peers))], index: f.proofs[0].Record.Index}
-	f.requestStatePart(min(firstPartTimeout<<min(f.timeoutCount, 8), partTimeout))
+	gracePeriod := f.Chain.GetLatestEpoch().Configuration.GetGracePeriod()
+	f.requestStatePart(min(firstPartTimeout<<min(f.timeoutCount, 8), partTimeout, gracePeriod/graceDivisor))
 }
 
 func (f *Follower) requestStatePart(timeout time.Duration) {
@@ -45,6 +48,7 @@ func (f *Follower) expireDownload() {
 	if f.download != nil && f.Loop.Elapsed() >= f.download.deadline {
 		if f.download.peer >= 0 {
 			f.timeoutCount++
+			f.latePeers[f.download.peer] = len(f.download.data) == 0
 		}
 		f.download = nil
 	}
@@ -52,6 +56,10 @@ func (f *Follower) expireDownload() {
 
 func (f *Follower) handleStatePart(sender wire.Peer, part *wire.EpochStatePart) {
 	d := f.download
+	// On a slow link every first part is late.
+	if d != nil && f.latePeers[sender] && part.Index == d.index && part.Offset == 0 && len(part.Data) > 0 && len(d.data) == 0 {
+		d.peer, f.latePeers[sender] = sender, false
+	}
 	if d == nil || sender != d.peer || part.Index != d.index || int(part.Offset) != len(d.data) {
 		return
 	}

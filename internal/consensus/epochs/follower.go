@@ -64,6 +64,8 @@ type Follower struct {
 	requestLimiters map[wire.Peer]*rate.Limiter
 	// timeoutCount counts the downloads of the next state that have timed out.
 	timeoutCount int
+	// latePeers holds the peers whose first part of that state is overdue, and may still continue a download.
+	latePeers map[wire.Peer]bool
 	// nextProofsRequest and nextRecordRequest are values of Loop.Elapsed.
 	nextProofsRequest, nextRecordRequest time.Duration
 	downloadCount                        prometheus.Counter
@@ -71,7 +73,7 @@ type Follower struct {
 
 // NewFollower returns the follower of a node whose latest certificate is head.
 func NewFollower(options Options, head *protocol.Certificate) (*Follower, error) {
-	f := &Follower{Options: options, head: &head.Header, proven: options.Store.GetLatest().Chain, proposals: map[wire.Peer]*proposal{}, requestLimiters: map[wire.Peer]*rate.Limiter{}}
+	f := &Follower{Options: options, head: &head.Header, proven: options.Store.GetLatest().Chain, proposals: map[wire.Peer]*proposal{}, requestLimiters: map[wire.Peer]*rate.Limiter{}, latePeers: map[wire.Peer]bool{}}
 	f.downloadCount = f.NewCounter("epoch_state_downloads", "Attempts to download a bond table that the node had not computed from an update.")
 	f.AddGauge("epoch", "The index of the epoch of the next block.", func() float64 { return float64(f.GetCurrentEpoch().Index) })
 	f.AddGauge("pool_checkers", "The pool size of that epoch.", func() float64 { return float64(f.GetCurrentEpoch().CheckerCount) })
@@ -235,6 +237,7 @@ func (f *Follower) handleAppended(proof *protocol.EpochProof, state *protocol.Ep
 	if f.RefreshMembers(); state != nil {
 		f.Logger.Info("the next epoch is prepared", "epoch", proof.Record.Index, "first_number", proof.Record.FirstNumber, "payout_count", len(state.Payouts))
 	}
+	clear(f.latePeers)
 	if f.proofs, f.candidates, f.expiredCount, f.timeoutCount = f.proofs[1:], nil, 0, 0; len(f.proofs) == 0 {
 		f.proven = f.Store.GetLatest().Chain
 	}

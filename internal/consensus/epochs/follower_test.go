@@ -224,6 +224,44 @@ func TestLargeStateIsDownloadedInPartsDespiteALyingPeer(t *testing.T) {
 	}
 }
 
+func TestSilentPeersDelayADownloadByLessThanAGracePeriodEach(t *testing.T) {
+	const ignoredCount = 8
+	f := newFixture(t, 60)
+	f.SkipToNextEpoch()
+	f.startCurrentNode(producer)
+	n, requestTimes := f.startNode(firstHost, storage.NewMemoryDatabase()), []time.Duration{}
+	f.network.Filter = func(_, _ wire.Peer, message wire.Message) bool {
+		_, isRequest := message.(*wire.EpochStateRequest)
+		if isRequest {
+			requestTimes = append(requestTimes, f.scheduler.Elapsed())
+		}
+		return !isRequest || len(requestTimes) > ignoredCount
+	}
+	f.followChain(n, producer)
+	for index := range ignoredCount {
+		if delay, limit := requestTimes[index+1]-requestTimes[index], f.Chain.GetLatestEpoch().Configuration.GetGracePeriod()/2; delay > limit {
+			t.Errorf("request %d is repeated after %v, expected at most %v", index, delay, limit)
+		}
+	}
+}
+
+func TestFirstPartCountsAfterItsTimeout(t *testing.T) {
+	f := newFixture(t, 60)
+	f.SkipToNextEpoch()
+	f.startCurrentNode(producer)
+	f.startCurrentNode(firstHost + 1)
+	n := f.startNode(firstHost, storage.NewMemoryDatabase())
+	f.network.Filter = func(sender, _ wire.Peer, message wire.Message) bool {
+		_, isPart := message.(*wire.EpochStatePart)
+		if isPart && sender == producer {
+			f.scheduler.After(2*time.Second, func() { n.HandleMessage(sender, message) })
+		}
+		return !isPart
+	}
+	f.followChain(n, producer)
+	f.requireLatestState(n)
+}
+
 func TestForgedProofAddsNoEpochAndBansItsSender(t *testing.T) {
 	f := newFixture(t, 60)
 	f.SkipToNextEpoch()
