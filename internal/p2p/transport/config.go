@@ -66,6 +66,8 @@ const (
 	dialWindowPerPeer = 100 * time.Millisecond
 	maxDialWindow     = 30 * time.Second
 	fastDialWindow    = 500 * time.Millisecond
+	// maxUnprovenDialWindow applies to an announced address at which the node has not answered, which may be a third party's.
+	maxUnprovenDialWindow = 2 * time.Minute
 )
 
 // linkTiming is equal at both ends of a link.

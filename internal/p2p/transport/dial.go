@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"time"
 
@@ -18,9 +19,19 @@ func (m *Mesh) scheduleDial(peer wire.Peer) {
 		return
 	}
 	link.isDialing = true
-	time.AfterFunc(m.topology.Load().drawDialDelay(peer, link.failureCount), func() {
+	delay := m.topology.Load().drawDialDelay(peer, link.failureCount)
+	if link.unprovenDialCount > 0 && m.isUnproven(peer, m.getAddress(peer)) {
+		window := min(maxUnprovenDialWindow, 20*time.Millisecond<<min(link.unprovenDialCount, 16))
+		delay = max(delay, window/2+rand.N(window/2))
+	}
+	time.AfterFunc(delay, func() {
 		m.startTask(func() { m.dial(peer) })
 	})
+}
+
+// isUnproven reports whether address rests only on the announcement of peer. The caller holds the link's mutex.
+func (m *Mesh) isUnproven(peer wire.Peer, address string) bool {
+	return address != m.links.At(peer).provenAddress && address != m.config.Addresses[m.config.Directory.GetMember(peer).Key]
 }
 
 func (m *Mesh) getAddress(peer wire.Peer) string {
@@ -42,7 +53,11 @@ func (m *Mesh) dial(peer wire.Peer) {
 		}
 	}
 	link.mutex.Lock()
-	link.isDialing = false
+	if link.isDialing = false; link.hasProvedKey.Swap(false) {
+		link.provenAddress, link.unprovenDialCount = address, 0
+	} else if err != nil && m.isUnproven(peer, address) {
+		link.unprovenDialCount++
+	}
 	link.failureCount++ // serve resets it, so that a connection that closes at once also backs off.
 	failureCount := link.failureCount
 	link.mutex.Unlock()

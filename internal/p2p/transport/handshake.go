@@ -127,6 +127,8 @@ func (m *Mesh) authenticate(socket net.Conn, expectedPeer wire.Peer) (*connectio
 	}
 	if expectedPeer != anyPeer && peer != expectedPeer {
 		return nil, fmt.Errorf("the address belongs to %s, expected %s", m.getName(peer), m.getName(expectedPeer))
+	} else if expectedPeer != anyPeer {
+		m.links.At(peer).hasProvedKey.Store(true)
 	}
 	if m.topology.Load().isUnassignedLeaf(peer) && m.unassignedLeafCount.Load() >= maxUnassignedLeafCount {
 		return nil, fmt.Errorf("leaf %s has other uplinks, and %d such leaves are connected", m.getName(peer), maxUnassignedLeafCount)

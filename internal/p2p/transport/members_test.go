@@ -34,3 +34,33 @@ func TestRunningMeshAcceptsAWaitingBondAndClosesItOnceItIsGone(t *testing.T) {
 	producer.expectEvent(t, "disconnect", newcomer.self)
 	newcomer.expectEvent(t, "disconnect", producer.self)
 }
+
+// Any host can announce the address of a third party, which every leaf of that host then dials.
+func TestDialsOfAnAnnouncedAddressBackOffUntilItsNodeHasAnswered(t *testing.T) {
+	t.Parallel()
+	const dialCount = 7
+	configs := createConfigs(t, 2)
+	thirdParty, announcerKey := configs[1].Listener, configs[1].Key.PublicKey()
+	configs[0].removeAddress(1)
+	configs[1].removeAddress(0)
+	configs[0].GetAnnouncedAddress = func(key protocol.PublicKey) string {
+		return map[protocol.PublicKey]string{announcerKey: thirdParty.Addr().String()}[key]
+	}
+	dialer := startNode(t, configs[0])
+	var closeTime time.Time
+	for index := range dialCount {
+		socket, err := thirdParty.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if delay, minDelay := time.Since(closeTime), 640*time.Millisecond; index == dialCount-1 && delay < minDelay {
+			t.Errorf("dial %d follows after %v, expected at least %v", index, delay, minDelay)
+		}
+		closeTime, _ = time.Now(), socket.Close()
+	}
+	expectConnection(t, dialer, startNode(t, configs[1]))
+	dialer.stop()
+	if link := dialer.links.At(1); link.unprovenDialCount != 0 {
+		t.Errorf("unprovenDialCount is %d after a connection, expected 0", link.unprovenDialCount)
+	}
+}

@@ -66,6 +66,12 @@ type link struct {
 	latest       *connection // The last connection installed, even if closed.
 	isDialing    bool        // A dial is scheduled or in progress.
 	failureCount int
+	// provenAddress is the last address at which a dial found the peer's key. unprovenDialCount counts the later dials
+	// of other announced addresses, and neither an inbound connection nor a new address resets it.
+	provenAddress     string
+	unprovenDialCount int
+	// hasProvedKey reports that the peer has proved its key to the current dial.
+	hasProvedKey atomic.Bool
 }
 
 // NewMesh validates config and returns a mesh that connects once Run is called.
