@@ -1,7 +1,11 @@
 package pool_test
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +14,9 @@ import (
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
+	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -166,4 +172,62 @@ func TestSumWithLeavesOfOtherHostsDisplacesNoSum(t *testing.T) {
 	if roundCount := n.collectQuorum(t); roundCount != 1 {
 		t.Errorf("the quorum took %d rounds, expected 1", roundCount)
 	}
+}
+
+// Any host may be a collector, so its requests must cost a pinned host no work or memory for each of its leaves.
+func TestSumRequestWithoutSharesAllocatesLittleInALargePool(t *testing.T) {
+	const largeHostCount, collectorCount, maxRequestSize = 20_000, 200, 2 << 10
+	hosts := make([]protocol.Host, largeHostCount)
+	for index := range hosts {
+		hosts[index].CheckerCount = 1
+		binary.BigEndian.PutUint32(hosts[index].NodeKey[:], uint32(index+1))
+	}
+	directory := membership.NewChainDirectory(protocol.NewChain(protocol.Spec{Parameters: protocol.NewDefaultParameters(), Producers: make([]protocol.Producer, 1)}, hosts, nil))
+	epoch := directory.GetGenesisEpoch()
+	overlay := directory.NewOverlay(func(peer wire.Peer) bool { return epoch.GetHostIndex(peer) < meshHostCount }, epoch.HostPeers[:1])
+	pinned := pool.NewMessenger(epoch.HostPeers[0], sumLinks{}, looptest.NewScheduler(1).NewLoop())
+	pinned.SetTopology(pool.Topology{Directory: directory, Overlay: overlay})
+	request := &wire.SumRequest{Route: membership.UplinkCount - 1}
+	pinned.HandleSumMessage(epoch.ProducerPeers[0], request)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for _, collector := range epoch.HostPeers[largeHostCount-collectorCount:] {
+		pinned.HandleSumMessage(collector, request)
+	}
+	runtime.ReadMemStats(&after)
+	if size := (after.TotalAlloc - before.TotalAlloc) / collectorCount; size > maxRequestSize {
+		t.Errorf("a request allocates %d bytes, expected at most %d", size, maxRequestSize)
+	}
+}
+
+// countingLoop counts the jobs of its node, and runs none.
+type countingLoop struct {
+	eventloop.Loop
+	jobCount *int
+}
+
+func (l countingLoop) Go(func() func()) { *l.jobCount++ }
+
+// No share is blamed on its leaf, and only the rounds of each collector are limited.
+func TestKnownBugColludingLeavesMultiplyTheVerificationsOfTheirSummingHost(t *testing.T) {
+	const colluderCount, roundCount, maxJobCount = 9, 32, 9 * 32
+	n, jobCount := newSumNetwork(newSumChain(), 1), 0
+	directory, pinnedPeer := membership.NewChainDirectory(n.Chain), n.epoch.HostPeers[0]
+	pinned := pool.NewMessenger(pinnedPeer, sumLinks{n, pinnedPeer}, countingLoop{n.scheduler.NewLoop(), &jobCount})
+	pinned.SetTopology(pool.Topology{Directory: directory, Overlay: n.overlay})
+	colluders := n.epoch.HostPeers[hostCount-colluderCount:]
+	for _, collector := range colluders {
+		for round := range byte(roundCount) {
+			subject, key := protocol.Hash{round}, directory.GetMember(collector).Key
+			pinned.HandleSumMessage(collector, &wire.SumRequest{Subject: subject, Route: membership.UplinkCount - 1})
+			for index, leaf := range colluders {
+				pinned.HandleSumMessage(leaf, &wire.Share{Topic: sha256.Sum256(slices.Concat(key[:], subject[:])), Message: []byte{byte(index)}})
+			}
+		}
+	}
+	var violation error
+	if n.scheduler.RunFor(time.Second); jobCount > maxJobCount {
+		violation = fmt.Errorf("%d leaves cause %d verifications, expected at most %d", colluderCount, jobCount, maxJobCount)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
