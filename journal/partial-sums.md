@@ -30,6 +30,9 @@ The last was built. A leaf's summing host is then not its nearest, which costs a
 Rule 3 had two simpler forms. If the first sum counts, a dishonest host voids a pinned host's sum of 1,500 leaves with one signature that it had withheld. If only the current round counts,
 nothing ever does once the round trip exceeds the round.
 
+Any host may be a collector. A request first made a summing host pass over the pool: 2.7 ms and 1.8 MB for a pinned host of 20,000, so 70 dishonest hosts could occupy its loop.
+It now caches its leaves for each route of the last three epochs, and a request takes 1 µs (the mean of 200, one run). The shares of colluding leaves remain [a known issue](../docs/known-issues.md).
+
 ## Safety argument
 
 No signing rule changes. The route in a request selects only where a signature goes, and a signature is public anyway. A collector verifies each sum for exactly the hosts that it names, and every
