@@ -49,3 +49,49 @@ Surveys remain. A restart still costs every host one signature, at most three a 
 Submitting a nonce in a block would remove that round. It was not built: it cannot work during a halt, loses the answers that protect a rolled-back record, and has no model.
 
 Clock queries and seal queries still take each host's own answer. A producer sends them only after a clock step, a lost log or a stall.
+
+## Whole hosts in the simulation
+
+`TestWholeHostsSurviveFaults` runs production hosts. Each has one modelled core: 1.3 ms a pairing, 0.5 ms a signature, 50 µs any other job and 15 µs a message. All share one directory and one cache of seals.
+Each figure is one run of one seed, without a load of transfers, on several builds of this change.
+
+| Case | 200 hosts | 2,000 | 20,000 |
+|---|---|---|---|
+| A list without producers, s | 0.64 | 0.53 | 0.93, 0.83 |
+| The same, with 30% of the mesh hosts faulty | 1.2 | 0.86 | 1.89, 2.08, 1.79 |
+| From an invalid proposal to the next final block | 0.20 | 0.25 | 0.27 |
+| From the last of some restarts until each of those hosts votes | 4.0 | 5.0 | Not run. 3.7 with 5,000 |
+| From the last first start to a final block | 0.38 | 1.36 | 0.37 to 0.41 |
+
+With only the pinned hosts honest, a list took 2.0 to 2.1 s with 1,000 hosts while sums were verified only at a quorum or a round's start, and 1.4 to 1.5 s with rule 4's timer.
+**With 5,000 hosts it took over 3 s.** The cause was not traced.
+
+**Wrong guess: voids were already cheap.** The first run of 20,000 hosts grew to 46 GB in the void and was stopped. With 1,000 hosts, the producers got these messages:
+
+| Message | Before | After | Cause |
+|---|---|---|---|
+| `SealedBlockRequest` | 13,166 | 0 | The header after a void names a certificate that nobody announced. It now carries it |
+| `Vote` | 15,486 | 550 | The answers to those requests made every leaf vote directly |
+| `VoidVote` | 5,826 | 1,072 | A leaf bypassed its active host if the fraud proof overtook its bucket |
+| `GossipRecord` | 2,025 | 38 | Each leaf pushed the proof to its producers |
+
+## Real processes
+
+`experiments/full-size/run-local regional 1s RATE phones` with `leaves-one-machine.json` or a smaller layout, on one AMD EPYC machine of 32 cores that also emulates the links.
+
+| Hosts | Result |
+|---|---|
+| 100, on a shared machine | Receipt p99 1,202 ms, finality p99 176 ms, 10 lists in at most 740 ms, 3 restarted hosts ready in 5.1 s. A leaf had 2.9% of a core, 44 MB and 7 connections, and received 0.66 Mbit/s |
+| 1,500, three runs | **No block.** The machine was 98% busy. A mesh host got 9% of a core, and a leaf held 2 of its 8 connections |
+| 1,500, with leaves at a lower priority | Two blocks, 99% busy |
+| 1,000, the same, with lists and restarts | 48 of 250 transfers a second became final, with 10 s between blocks, and no list. 92% busy |
+| 1,000, the same, with a restart of every node | Blocks were late before the restart, and 16 s apart with it |
+
+At 2% of a core each, 1,500 leaves alone need 30 cores, and 1,000 need 20. Whether the emulator or the fallbacks of late leaves keep the smaller network saturated was not traced.
+200 hosts on 4 cores without the emulator and without load had a block each second. `pinned-host` passed once on the 32 cores, with 1,349 ms to a list.
+
+## Not done
+
+- Each producer still holds a quarter of the leaves' connections. Its cost beside 1,000 hosts was not measured on real processes.
+- Buckets go to the relays before the seal only in a pool without leaves. A relay would have to know each mesh host's assigned leaves.
+- Each of four default pinned hosts has a quarter of the leaves. A leaf dials again within 0.5 s however slow the last handshake was, which can keep an overloaded uplink overloaded.
