@@ -71,11 +71,12 @@ func (c *idleConnections) setIdle(connection *limitedConnection, isIdle bool) {
 	}
 }
 
-// closeOldest reports whether it has closed a connection that was idle for minIdleTime.
-func (c *idleConnections) closeOldest() bool {
+// closeOldest reports whether it has closed a connection that was idle for minIdleTime, or for any time while idle
+// connections hold over half of maxConnections. A node with so many is not busy, and a refusal would fail its health checks.
+func (c *idleConnections) closeOldest(maxConnections int) bool {
 	c.mutex.Lock()
 	oldest := c.connections.Front()
-	if oldest == nil || time.Since(oldest.Value.(*limitedConnection).idleTime) < minIdleTime {
+	if oldest == nil || c.connections.Len() <= (maxConnections+1)/2 && time.Since(oldest.Value.(*limitedConnection).idleTime) < minIdleTime {
 		c.mutex.Unlock()
 		return false
 	}

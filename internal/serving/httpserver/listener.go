@@ -43,10 +43,11 @@ func encodeRefusal(refusal *api.Error, hasCORS bool) []byte {
 // a client's pool opened in advance.
 type limitedListener struct {
 	*socketListener
-	connections  *fairSemaphore
-	arrivals     *arrivalQueue
-	idle         *idleConnections
-	refusalCount prometheus.Counter
+	connections    *fairSemaphore
+	maxConnections int
+	arrivals       *arrivalQueue
+	idle           *idleConnections
+	refusalCount   prometheus.Counter
 	// responses holds the results of encodeRefusal. It is empty with TLS, whose handshake would cost more than the request.
 	responses map[*api.Error][]byte
 	// allowedClients is empty to allow all.
@@ -69,7 +70,7 @@ type acceptResult struct {
 func (s *Server) newLimitedListener(listener *socketListener) *limitedListener {
 	l := &limitedListener{
 		socketListener: listener, connections: s.connections, arrivals: s.arrivals, idle: &s.idle, refusalCount: s.refusedConnections,
-		responses: map[*api.Error][]byte{}, isYielding: s.checker != nil, ready: make(chan acceptResult),
+		responses: map[*api.Error][]byte{}, maxConnections: s.options.Settings.MaxConnections, isYielding: s.checker != nil, ready: make(chan acceptResult),
 	}
 	if s.tlsConfig == nil {
 		for _, refusal := range slices.Concat(queueRefusals, []*api.Error{errTooManyConnections}) {
@@ -98,7 +99,7 @@ func (l *limitedListener) acceptConnections() {
 		}
 		client := getClientPrefix(accepted.remoteAddress.Addr())
 		hasSlot := l.connections.tryAcquire(client, 1)
-		for !hasSlot && l.idle.closeOldest() {
+		for !hasSlot && l.idle.closeOldest(l.maxConnections) {
 			hasSlot = l.connections.tryAcquire(client, 1)
 		}
 		switch {
