@@ -36,7 +36,7 @@ const (
 type Options struct {
 	*environment.Environment
 	Store *epochstore.Store
-	// Sources are a gateway's upstreams, or nil for the producers. Requests also go to random hosts.
+	// Sources are a gateway's upstreams, hosts included, and nil on other nodes. A gateway's answers never have a member's handle.
 	Sources []wire.Peer
 	// OnChange runs after the follower has learned a record or added an epoch, never within one of its exported methods.
 	OnChange func()
@@ -274,13 +274,12 @@ func (f *Follower) serveRequest(sender wire.Peer, request wire.Message) {
 	}
 }
 
-// samplePeers returns a random source and a random host.
+// samplePeers returns a random producer and a random host, or two random upstreams of a gateway.
 func (f *Follower) samplePeers() []wire.Peer {
-	sources := f.Sources
-	if sources == nil {
-		sources = f.Producers
+	if f.Sources != nil {
+		return wire.SamplePeers(f.Network.IsConnected, f.Random, f.Sources, 2)
 	}
-	return append(wire.SamplePeers(f.Network.IsConnected, f.Random, sources, 1), f.SampleHosts(1)...)
+	return append(wire.SamplePeers(f.Network.IsConnected, f.Random, f.Producers, 1), f.SampleHosts(1)...)
 }
 
 // isDue reports whether Loop.Elapsed has reached *deadline, and if so moves *deadline to interval from now.

@@ -74,7 +74,7 @@ func (f *fixture) startNode(peer wire.Peer, database *storage.MemoryDatabase) *n
 	e := environment.New(n.loop, environment.Options{
 		Chain: store.Epochs.Chain, Self: peer, Network: endpoint, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, uint64(peer))), Fail: f.requireSuccess,
 	})
-	n.Follower, err = epochs.NewFollower(epochs.Options{Environment: e, Store: store.Epochs, Sources: e.Producers, OnChange: func() { n.tracker.RetryHeldCertificates() }}, store.GetLatestCertificate())
+	n.Follower, err = epochs.NewFollower(epochs.Options{Environment: e, Store: store.Epochs, OnChange: func() { n.tracker.RetryHeldCertificates() }}, store.GetLatestCertificate())
 	f.requireSuccess(err)
 	n.tracker, err = finality.Open(finality.Options{
 		Chain: e.Chain, Directory: e.Directory, Loop: e.Loop, Network: endpoint, Queue: e.Verifications, Database: database, Records: store, Logger: e.Logger, Epochs: n.Follower,
@@ -340,4 +340,26 @@ func TestNodeChecksOneUpdateForEachProducerAndGracePeriod(t *testing.T) {
 	propose(producer+1, 1, 3)
 	f.scheduler.RunFor(f.Chain.GetLatestEpoch().Configuration.GetGracePeriod())
 	propose(producer, 2, 4)
+}
+
+// A gateway receives an answer under its upstream's handle, so one to a request for a member's handle would never match the download.
+func TestGatewayDownloadsOnlyFromTheHandlesOfItsUpstreams(t *testing.T) {
+	const upstream, ignoredCount = firstHost + 2, 16
+	f := newFixture(t, 60)
+	f.SkipToNextEpoch()
+	f.startCurrentNode(upstream)
+	f.startCurrentNode(firstHost + 1)
+	n, requestCount := f.startNode(firstHost, storage.NewMemoryDatabase()), 0
+	n.Sources = []wire.Peer{upstream}
+	f.network.Filter = func(_, receiver wire.Peer, message wire.Message) bool {
+		if _, isRequest := message.(*wire.EpochStateRequest); !isRequest {
+			return true
+		}
+		if requestCount++; receiver != upstream {
+			t.Errorf("request %d goes to handle %d, expected %d", requestCount, receiver, upstream)
+		}
+		return requestCount > ignoredCount
+	}
+	f.followChain(n, upstream)
+	f.requireLatestState(n)
 }
