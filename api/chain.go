@@ -110,6 +110,9 @@ type BlockTransaction struct {
 	Reference *protocol.Reference `json:"reference,omitempty" doc:"The reference that a wallet derived from its idempotency key."`
 	Signature []byte              `json:"signature"`
 	Result    TransactionStatus   `json:"result"`
+	Kind      string              `json:"kind" doc:"One of ordinary, sponsored, deposit and payout."`
+	Sponsor   *protocol.Address   `json:"sponsor,omitempty" doc:"The account that pays the fee in place of the sender."`
+	PaidFee   *uint64             `json:"paid_fee,omitempty,string" doc:"The part of the fee that a failed transfer has paid, from protocol version 3 on."`
 }
 
 // BlockTimings tells when one node reached each stage of one block.

@@ -30,6 +30,13 @@ func NewBlock(chainID protocol.Hash, block *protocol.Block) Block {
 			Reference: reference,
 			Signature: transfer.Signature[:],
 			Result:    TransactionStatus(block.Results[index].String()),
+			Kind:      transfer.Kind().String(),
+		}
+		if sponsor, isSponsored := transfer.GetSponsor(); isSponsored {
+			converted.Transactions[index].Sponsor = new(sponsor.Address())
+		}
+		if block.PaidFees != nil && block.Results[index] == protocol.ResultFailed {
+			converted.Transactions[index].PaidFee = &block.PaidFees[index]
 		}
 	}
 	return converted

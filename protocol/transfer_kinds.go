@@ -23,6 +23,11 @@ const (
 	KindPayout
 )
 
+var kindNames = [...]string{KindOrdinary: "ordinary", KindSponsored: "sponsored", KindDeposit: "deposit", KindPayout: "payout"}
+
+// String returns the name that the API and exports give k, which must be a defined kind.
+func (k TransferKind) String() string { return kindNames[k] }
+
 const (
 	depositSize = len(PublicKey{}) + len(BLSKey{}) + len(Ed25519Signature{}) + len(Signature{})
 	// MaxVersion3TransferSize is the size of a deposit with the longest memo.

@@ -34,8 +34,6 @@ type verifiedBlock struct {
 	ids []protocol.Hash
 }
 
-var kindNames = [...]string{protocol.KindOrdinary: "ordinary", protocol.KindSponsored: "sponsored", protocol.KindDeposit: "deposit", protocol.KindPayout: "payout"}
-
 // hasKinds reports whether the table reaches version 3, where a transfer has a kind and may have a sponsor.
 func (t *transferTable) hasKinds() bool { return t.Chain.GetEpoch(t.Number).Record != nil }
 
@@ -109,7 +107,7 @@ func (t *transferTable) readRows(number uint64) ([][]string, error) {
 			if sponsor, isSponsored := transfer.GetSponsor(); isSponsored {
 				sponsorText = sponsor.Address().String()
 			}
-			rows[index] = append(rows[index], kindNames[transfer.Kind()], sponsorText)
+			rows[index] = append(rows[index], transfer.Kind().String(), sponsorText)
 		}
 	}
 	return rows, nil
