@@ -1,0 +1,60 @@
+# Cheap and prompt refusals
+
+## Problem
+
+[Shedding by queueing delay](load-shedding.md) left a gateway of one core far from its targets at three times its capacity. A timeline at 9,000 phones a second showed why:
+
+- The accept loop also wrote the refusals, got 12% of the core and fell behind. The kernel's queue of 4,096 stayed full, so even `/metrics` timed out, and 43% of the phones timed out. The arrival queue saw none of that wait.
+- A refusal cost about 29 µs against 200 for a served phone, and a refused phone came back every 2 to 4 s.
+- `bench` suspended every phone after 1.5 s at 12,000 a second, also one whose receipt was about to arrive. That part of the collapse was the generator's.
+
+With a cost of s for a served phone and r for a refusal, k times the capacity and a requests for each phone leave a goodput of (s - k a r) / (s - r) of the peak.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Accept bare descriptors, and register only started ones with the runtime's poller. Send the refusal with `MSG_MORE`, so that it shares a packet with the close | Chosen. A refusal is four system calls |
+| `net.FileConn` for the started ones | By reading: about 15 more system calls for each served phone. A `net.Conn` on `os.File` needs two |
+| Only the queue's goroutine refuses | Chosen. The accept loop then keeps the kernel's queue empty |
+| Date each arrival by `TCP_INFO` | Not built. After a pause of the process it would refuse every waiting connection, although no core is busy |
+| The retry delay is the overload's duration so far, from 2 to 10 s | Chosen. It needs no rate, and a short overload keeps its short delay. The Go client granted only 4 s |
+| Timeouts of 750 and 50 ms, as before | Replaced. The short one emptied the queue, which restored the long one: seconds with 11,000 queued connections and no refusal alternated with bursts of refusals |
+| Keep the short timeout while refusals continue | By argument: each block's answers take over 50 ms, so a sustainable load would be refused for ever |
+| **While refusing, keep only what the recent rate of starts serves in 750 ms** | Chosen. One limit holds in both states, and the delay falls as the overload grows |
+| `TCP_DEFER_ACCEPT` | Not built. A transfer that follows its connection's start now takes a turn of its own, on every system |
+
+Two faults turned a busy client into errors. A shed connection without a request was closed, and one with a large body was reset, which `overload` counts as unanswered. Only a whole request is now refused on the bare socket.
+And 12,000 connections that a starved generator had opened early all submitted at once, past the queue.
+
+## Batches
+
+**Wrong guess: that 15 to 18% of the transfers get no refusal.** `timed_out` also counts a transfer that was refused at once, and admitted too late on a resend. With 80,000/s offered to 33,000/s, 13% timed out, and 0.2% were never refused.
+That is now `unanswered`. Those transfers entered behind a nonce gap in the first second, and their senders' earlier nonces were refused. They fill the gap area until their eviction.
+
+**Wrong guess: that producers refuse forwarded transfers.** Only the pool's capacity applies to those, and none was dropped in these runs. A follower fetched what still waited in its own verification queue ([transfer-cost.md](transfer-cost.md)).
+
+A refusal in a batch costs a producer about 3 µs, a tenth of its time at seven times the capacity. So nothing is refused before it is parsed.
+
+**The backlog ignored the size of a full block.** With 10 buckets a block holds 30,720 transfers, but producers admitted 240,000. In `overload`, admitted transfers had a p99 of 7.8 s while each block was final after 340 ms.
+
+**The going fee fell between blocks.** In `fee-flood` on a starved machine it was `min_fee` after 5 of 30 blocks of the flood. Wallets that signed then were refused or queued behind the flood, for 8 to 12 s. It now lasts 5 s.
+
+### One estimator in place of two: not kept
+
+[The final rate](backlog-by-final-rate.md) corrects the stages' estimate, because the stages omit the hand-over between leaders. Counting ordering from when a block could have started should have made that correction unnecessary.
+The fluid model with log-normal noise on each stage, 150,000/s offered to about 40,000/s, 1 s blocks and 20 seeds gave these delays of admitted transfers:
+
+| Noise; hand-over for each transfer | Both estimators: p50, p99 | Stages only |
+|---|---|---|
+| None; 10 µs | 3.1, 3.3 s | 3.1, 3.5 s |
+| σ 0.3; 10 µs | 3.2, 5.3 s | 3.4, 5.7 s |
+| σ 0.6; 20 µs | 3.8, 11.3 s | 4.4, 12.1 s |
+
+Where the hand-over was the only bottleneck, the mean delay was 9.8 s against a target of 3. It depends on the parent's size and was charged to the child, so sizes oscillated.
+The model also shows that the p99 of 5 s is three blocks of varying length, and that the first 5 s of a flood are worse, at 6 to 9 s, because of the assumed capacity.
+
+## The Go sender
+
+A partly refused batch ended its request, so the sender resubmitted the admitted transfers too, after a backoff that grew although receipts arrived. It now streams, and resends only the refused part. Its gain was not measured.
+The TypeScript wallet still resubmits all open transfers, because React Native's `fetch` does not stream.
