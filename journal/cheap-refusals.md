@@ -58,3 +58,30 @@ The model also shows that the p99 of 5 s is three blocks of varying length, and 
 
 A partly refused batch ended its request, so the sender resubmitted the admitted transfers too, after a backoff that grew although receipts arrived. It now streams, and resends only the refused part. Its gain was not measured.
 The TypeScript wallet still resubmits all open transfers, because React Native's `fetch` does not stream.
+
+## Figures
+
+Three alternating runs each on 32 AMD EPYC cores without AVX-512, with three networks side by side. Both builds have the new generator, and neither holds the going fee.
+The phones pay through a gateway of one core. The rows with `scripts/overload` lost up to 6% of their CPU time to the hypervisor. The changes were not measured apart.
+
+| Case | Before | After |
+|---|---|---|
+| `scripts/overload 3400 phones`, about the peak: receipts/s | 1,447, 3,291, 2,978 | 3,296, 3,390, 2,743 |
+| 12,000 phones/s for 20 s: receipts/s in the last two thirds | 105, 312, 497 | 2,441, 2,668, 3,454 |
+| Its phones without any answer, of 240,000 | 195,060, 186,425, 183,173 | 0 each time |
+| Its first refusal, p99 in s | 9.8, 9.9, 9.8 | 1.3, 1.3, 1.4 |
+| `scripts/overload 30000 phones`: receipts/s | 32, 0, 0 | 112, 133, 34 |
+| 2,400 phones/s, 10 to 20 s after a stall of 10 s: p99 in s | 6.5, 6.8, 4.9 | 4.2, 7.1, 4.1 |
+| `scripts/overload 100000 batches`: receipts/s | 7,268, 0, 21,374 | 14,817, 15,637, 13,134 |
+| Its first refusal, p99 in s | 2.3, 9.0, 1.6 | 4.2, 4.1, 4.5 |
+| `scripts/overload 180000 batches`: receipts/s | 3,605, 3,252, 19,740 | 25,970, 16,286, 18,558 |
+| Its first refusal, p99 in s | 6.4, 5.2, 3.6 | 1.2, 2.6, 3.6 |
+
+In every run of the script, the p99 was at most 1.11 s from 3 s after the load's last retry. The rows of batches show noise and no gain: no change bears on them with 100 buckets. Their peak was not measured.
+
+## What stands in the way
+
+- **Ten times a gateway's capacity.** Refusals go before starts, and at 30,000 a second they probably take most of the core. The generator also suspended nearly every phone. Untried: a least share for starts, which leaves the excess to the kernel without an answer.
+- **One core after a stall.** The retries of late phones make new ones late. Starting new payments before `stall=wait` and polls gave a p99 of 1.3, 5.4 and 15 s against 2.0, 3.6 and 13.9 s on a machine with a load average of 70 to 190. It was not kept, and needs a quiet machine.
+- **The first flood on a slow network.** Producers admit up to 240,000 before any block has bounded the capacity, which is over 10 s of work for 4 cores. That probably causes the admitted p99 of 5 to 16 s.
+- **Refused phones ask hosts for lists**, as censored ones must. Each of 2 hosts then used 2 to 3 cores and gave few receipts.
