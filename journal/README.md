@@ -33,6 +33,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Backlog by the final rate](backlog-by-final-rate.md)
 - [Overload](overload.md)
 - [Shedding phones by queueing delay](load-shedding.md)
+- [Cheap and prompt refusals](cheap-refusals.md)
 - [Mempool](mempool.md)
 - [The mempool's cost](mempool-cost.md)
 - [Waiting for receipts](receipt-waiters.md)
