@@ -61,7 +61,7 @@ func (f *successionFlags) verifySuccession(file *protocol.Genesis, genesisDirect
 	if evidence.Chain.IsTestNetwork && !file.Spec.IsTestNetwork {
 		return errors.New("the predecessor is a test network, whose account keys may be public, so its successor needs --test-network")
 	}
-	if names := succession.ListKeyReusers(predecessor, file); len(names) > 0 {
+	if names := succession.ListKeyReusers(predecessor, chain.GetLatestEpoch(), file); len(names) > 0 {
 		f.output.PrintProgress("warning: whoever has a copy of the predecessor's keys can sign on this chain as %s; generate new keys unless those are known to be safe", strings.Join(names, ", "))
 	}
 	switch err := evidence.CheckLastBlock(start); {

@@ -30,10 +30,23 @@ func listMemberKeys(genesis *protocol.Genesis) []memberKeys {
 	return members
 }
 
-// ListKeyReusers names the members of successor that have a key of any member of predecessor.
-func ListKeyReusers(predecessor, successor *protocol.Genesis) (names []string) {
+// convertToGenesis returns a genesis with only the members of epoch.
+func convertToGenesis(epoch *protocol.Epoch) *protocol.Genesis {
+	genesis := &protocol.Genesis{Spec: protocol.Spec{Producers: epoch.Producers}, Hosts: epoch.Hosts}
+	if epoch.Configuration != nil {
+		genesis.Spec.SealKey = epoch.Configuration.SealKey
+	}
+	for checker := range epoch.CheckerCount {
+		key := epoch.GetCheckerKey(checker)
+		genesis.CheckerKeys = append(genesis.CheckerKeys, key[:]...)
+	}
+	return genesis
+}
+
+// ListKeyReusers names the members of successor that have a key of a founder of predecessor, or of a member of lastEpoch.
+func ListKeyReusers(predecessor *protocol.Genesis, lastEpoch *protocol.Epoch, successor *protocol.Genesis) (names []string) {
 	isOld := map[string]bool{}
-	for _, member := range listMemberKeys(predecessor) {
+	for _, member := range slices.Concat(listMemberKeys(predecessor), listMemberKeys(convertToGenesis(lastEpoch))) {
 		for _, key := range member.keys {
 			isOld[key] = true
 		}

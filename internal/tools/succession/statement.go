@@ -36,6 +36,7 @@ type Statement struct {
 
 // VerifiedStatement is the content of a valid Statement.
 type VerifiedStatement struct {
+	// Host has no checkers if it is not in the pool of LastNumber plus 1. Only Certificate and Final are then verified.
 	Host       *protocol.Host
 	LastNumber uint64
 	Final      *protocol.Header
@@ -92,18 +93,29 @@ func loadStatement(path string, chain *protocol.Chain) (*VerifiedStatement, erro
 	}
 	epoch := chain.GetEpoch(statement.LastNumber + 1)
 	host := slices.IndexFunc(epoch.Hosts, func(host protocol.Host) bool { return host.Name == statement.HostName })
-	if statement.ChainID != chain.ID || host < 0 {
+	if statement.ChainID != chain.ID || host < 0 && epoch.HasGenesisPool() {
 		return nil, fmt.Errorf("%s is from host %.64q of chain %s, expected a host of chain %s", path, statement.HostName, statement.ChainID, chain.ID)
 	}
 	var latest protocol.Certificate
-	var group protocol.SignerGroup
 	headers, err := decodeHeaders(statement.RecentHeaders)
 	if err = cmp.Or(err, protocol.Decode(statement.Certificate, &latest)); err == nil {
-		group = buildSignerGroup(chain, epoch, host, statement.LastNumber, &latest.Header)
-		err = cmp.Or(chain.VerifyCertificate(&latest), epoch.VerifyCheckerSignature(statement.Signature, group))
+		err = chain.VerifyCertificate(&latest)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return &VerifiedStatement{&epoch.Hosts[host], statement.LastNumber, &latest.Header, headers, group.Checkers, statement.Signature, &latest}, nil
+	verified := &VerifiedStatement{
+		Host: &protocol.Host{Name: fmt.Sprintf("%.64q", statement.HostName)}, LastNumber: statement.LastNumber, Final: &latest.Header, RecentHeaders: headers, Certificate: &latest,
+	}
+	if host < 0 {
+		return verified, nil // The host has left the pool since it signed, so only its certificate counts.
+	}
+	group := buildSignerGroup(chain, epoch, host, statement.LastNumber, &latest.Header)
+	if err := epoch.VerifyCheckerSignature(statement.Signature, group); err != nil && !epoch.HasGenesisPool() {
+		return nil, fmt.Errorf("%s: %w; if the host's checkers in epoch %d are not those that signed, it must repeat 'checker record stop'", path, err, epoch.Index)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	verified.Host, verified.Checkers, verified.Signature = &epoch.Hosts[host], group.Checkers, statement.Signature
+	return verified, nil
 }
