@@ -166,6 +166,14 @@ func (e *Epoch) CheckNextConfiguration(configuration *Configuration) error {
 	return configuration.validate(int(e.CheckerCount), e.GetDepth())
 }
 
+// IsTestNetwork returns Spec.IsTestNetwork of the epoch's chain.
+func (e *Epoch) IsTestNetwork() bool { return e.chain.IsTestNetwork }
+
+// GetNextParameters returns the parameters that configuration gives the epoch's pool. CheckNextConfiguration has accepted it.
+func (e *Epoch) GetNextParameters(configuration *Configuration) Parameters {
+	return configuration.getParameters(int(e.CheckerCount), e.GetDepth())
+}
+
 // VerifyConfiguration checks that signed may follow the epoch, whose bonds are in table. The outcome depends on nothing
 // that changes within the epoch, so a host that requires a configuration never faces an update that cannot hold it.
 func (e *Epoch) VerifyConfiguration(table *BondTable, signed *SignedConfiguration) error {

@@ -38,11 +38,29 @@ func ComputeCaptureRisk(genesis *protocol.Genesis) (risk CaptureRisk, err error)
 	spec := &genesis.Spec
 	risk.LargestHost = slices.MaxFunc(genesis.Hosts, func(a, b protocol.Host) int { return cmp.Compare(a.CheckerCount, b.CheckerCount) })
 	risk.StakeFraction = max(DishonestFraction, float64(risk.LargestHost.CheckerCount)/float64(spec.CheckerCount))
-	risk.Result, err = odds.Compute(odds.Inputs{
-		CheckerCount: int(spec.CheckerCount), BucketCount: int(spec.BucketCount), MaxDraws: int(spec.MaxDraws),
-		BlockInterval: spec.BlockInterval(), DishonestFraction: risk.StakeFraction,
-	})
+	risk.Result, err = computeOdds(&spec.Parameters, risk.StakeFraction)
 	return risk, err
+}
+
+func computeOdds(parameters *protocol.Parameters, dishonestFraction float64) (*odds.Result, error) {
+	return odds.Compute(odds.Inputs{
+		CheckerCount: int(parameters.CheckerCount), BucketCount: int(parameters.BucketCount), MaxDraws: int(parameters.MaxDraws),
+		BlockInterval: parameters.BlockInterval(), DishonestFraction: dishonestFraction,
+	})
+}
+
+// CheckCaptureTimeChange refuses next if its capture time is below both MinYearsToCapture and that of current.
+func CheckCaptureTimeChange(current, next *protocol.Parameters) error {
+	before, currentErr := computeOdds(current, DishonestFraction)
+	after, nextErr := computeOdds(next, DishonestFraction)
+	if err := cmp.Or(currentErr, nextErr); err != nil || after.YearsToCapture == nil {
+		return err
+	}
+	if years := *after.YearsToCapture; years < MinYearsToCapture && (before.YearsToCapture == nil || years < *before.YearsToCapture) {
+		return fmt.Errorf("an attacker with %.0f%% of the stake captures a committee of %d (%d checkers, %d buckets, %d draws) in %.3g years, expected at least %.0f; use fewer buckets",
+			100*DishonestFraction, after.CommitteeSize, next.CheckerCount, next.BucketCount, next.MaxDraws, years, MinYearsToCapture)
+	}
+	return nil
 }
 
 // checkRisks refuses a future timestamp, and outside a test network a short capture time.

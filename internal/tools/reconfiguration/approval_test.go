@@ -109,6 +109,25 @@ func TestOnlyTheNewProducersSignTheirConfiguration(t *testing.T) {
 	f.requireCombination("")
 }
 
+func TestProposalMayNotShortenTheCaptureTimeBelowTheMinimum(t *testing.T) {
+	options := testchain.NewOptions()
+	options.EpochDuration = time.Hour
+	file := *testchain.New(options).Genesis
+	file.Spec.IsTestNetwork = false
+	f := newFixture(t)
+	chain, err := file.Open()
+	f.requireError(err, "")
+	// The current committees of 15 are too small already, which must not prevent other changes.
+	for bucketCount, expected := range map[uint32]string{1: "", 3: "", 4: "", 5: "captures a committee of 12 "} {
+		for _, epoch := range []*protocol.Epoch{chain.GetLatestEpoch(), f.epoch} {
+			proposal := NewProposal(epoch)
+			proposal.Parameters.BucketCount, proposal.Epochs.MinCommitteeSize = bucketCount, 1
+			f.requireError(proposal.Check(epoch), expected)
+			expected = "" // f.epoch is of a test network.
+		}
+	}
+}
+
 func TestSavedProposalKeepsItsHashAndListsEachChange(t *testing.T) {
 	f := newFixture(t)
 	path := filepath.Join(f.directory, "proposal.json")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
+	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -64,7 +65,7 @@ func (p *Proposal) GetConfiguration() *protocol.Configuration {
 	return configuration
 }
 
-// Check returns an error unless the proposal changes the configuration of epoch, and may follow it.
+// Check returns an error unless the proposal changes the configuration of epoch, may follow it, and keeps its committees safe.
 func (p *Proposal) Check(epoch *protocol.Epoch) error {
 	switch {
 	case p.ChainID != epoch.GetChainID():
@@ -76,8 +77,10 @@ func (p *Proposal) Check(epoch *protocol.Epoch) error {
 		return err
 	} else if len(p.ListChanges(epoch)) == 0 {
 		return fmt.Errorf("the proposal changes nothing in the configuration of epoch %d", epoch.Index)
+	} else if epoch.IsTestNetwork() {
+		return nil
 	}
-	return nil
+	return genesis.CheckCaptureTimeChange(&epoch.Parameters, new(epoch.GetNextParameters(p.GetConfiguration())))
 }
 
 // Change is one value that a proposal replaces.
