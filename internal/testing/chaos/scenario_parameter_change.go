@@ -146,7 +146,11 @@ func (r *Run) changeConfiguration(ctx context.Context, name string, signerDirect
 			return err
 		}
 	}
-	return WaitUntil(ctx, "the configuration "+name, func() bool { return r.getFinalEpoch().Configuration.Sequence == sequence })
+	if err := WaitUntil(ctx, "the configuration "+name, func() bool { return r.getFinalEpoch().Configuration.Sequence == sequence }); err != nil {
+		return err
+	}
+	// Operators repeat the command until the configuration is applied, and that is no error.
+	return r.runStakeCommand(ctx, nil, name, slices.Concat([]string{"apply"}, proposal, approvals)...)
 }
 
 // changeParameters returns once blocks have the new interval.

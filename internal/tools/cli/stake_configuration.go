@@ -40,6 +40,9 @@ func (f *proposalFlags) readLatestEpoch(ctx context.Context) (*client.Client, *p
 	return lightClient, epoch, err
 }
 
+// errProposalApplied is a success for 'stake apply', which operators repeat until it occurs.
+var errProposalApplied = errors.New("already has the configuration")
+
 // loadProposal returns a proposal that may follow the latest announced epoch.
 func (f *proposalFlags) loadProposal(ctx context.Context) (*reconfiguration.Proposal, *client.Client, *protocol.Epoch, error) {
 	proposal, err := reconfiguration.LoadProposal(f.path)
@@ -50,7 +53,7 @@ func (f *proposalFlags) loadProposal(ctx context.Context) (*reconfiguration.Prop
 	if err != nil {
 		return nil, nil, nil, err
 	} else if proposal.GetConfiguration().Hash() == epoch.Configuration.Hash() {
-		return nil, nil, nil, fmt.Errorf("epoch %d already has the configuration of %s", epoch.Index, f.path)
+		return nil, nil, nil, fmt.Errorf("epoch %d %w of %s", epoch.Index, errProposalApplied, f.path)
 	} else if err := proposal.Check(epoch); err != nil {
 		return nil, nil, nil, fmt.Errorf("%s: %w", f.path, err)
 	}
@@ -204,7 +207,9 @@ func newStakeApplyCommand() *cobra.Command {
 	requireFlags(command, "approvals")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		proposal, lightClient, epoch, err := flags.loadProposal(command.Context())
-		if err != nil {
+		if errors.Is(err, errProposalApplied) {
+			return output.PrintResult(map[string]any{"is_applied": true}, func(writer io.Writer) { fmt.Fprintln(writer, "Nothing was sent:", err) })
+		} else if err != nil {
 			return err
 		}
 		signed, err := reconfiguration.CombineApprovals(*approvalDirectory, proposal, epoch)
@@ -215,7 +220,7 @@ func newStakeApplyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printProposal(output, proposal, epoch, map[string]any{"accepted_count": count},
+		return printProposal(output, proposal, epoch, map[string]any{"is_applied": false, "accepted_count": count},
 			fmt.Sprintf("%d nodes have accepted it. Repeat the command in epoch %d, unless that has the configuration", count, epoch.Index+1))
 	}
 	return command
