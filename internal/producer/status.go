@@ -121,7 +121,7 @@ func (p *Producer) publishStatus() {
 	if p.status.IsHeadOld(&p.Ledger.Store.GetHead().Header) {
 		snapshot.refusalReason = stalledReason
 	}
-	state := health.RoleState{Height: p.committer.syncedHeight + 1, NotReadyReason: cmp.Or(snapshot.lagReason, p.findNotReadyReason())}
+	state := health.RoleState{Height: p.committer.syncedHeight + 1, NotReadyReason: cmp.Or(p.status.haltReason, p.describeReplacement(), snapshot.lagReason, p.findNotReadyReason())}
 	if !snapshot.hasHalted {
 		state.IsDecided = p.getBase().Height > state.Height
 		if state.IsSealed = p.getBase().IsSealed(); p.backlog.IsEmpty() && p.status.IsStalled() {
@@ -202,11 +202,17 @@ func (p *Producer) describeAbsenceFromProducers() string {
 		return ""
 	case latest.IsProducer(p.node.Self):
 		return fmt.Sprintf("waiting to become a producer in epoch %d, at number %d", latest.Index, latest.FirstNumber)
-	case p.node.Directory.IsAdmitted(p.node.Self):
-		return "this producer has been replaced, and can be stopped"
 	default:
-		return fmt.Sprintf("not a producer of epoch %d; other nodes accept this one once an epoch with its key is announced", current.Index)
+		return cmp.Or(p.describeReplacement(), fmt.Sprintf("not a producer of epoch %d; other nodes accept this one once an epoch with its key is announced", current.Index))
 	}
+}
+
+// describeReplacement returns "" unless this node was a producer, and is in neither the current nor an announced epoch.
+func (p *Producer) describeReplacement() string {
+	if last := p.node.Directory.FindLastProducerEpoch(p.node.Self); last != nil && last.Index < p.node.GetCurrentEpoch().Index {
+		return fmt.Sprintf("this producer was replaced in epoch %d, and can be stopped once the new producers are ready", last.Index+1)
+	}
+	return ""
 }
 
 // GetStatus implements service.Node.

@@ -214,6 +214,16 @@ func (d *Directory) GetGenesisEpoch() *Epoch { return d.current.Load().epochs[0]
 // GetLatestEpoch returns the last known epoch, which may not have begun.
 func (d *Directory) GetLatestEpoch() *Epoch { return d.resolveEpoch(d.chain.GetLatestEpoch()) }
 
+// FindLastProducerEpoch returns the latest epoch in which peer is a producer, or nil.
+func (d *Directory) FindLastProducerEpoch(peer wire.Peer) *Epoch {
+	for _, epoch := range slices.Backward(d.getRoster().epochs) {
+		if epoch.IsProducer(peer) {
+			return epoch
+		}
+	}
+	return nil
+}
+
 // FindPool returns the latest epoch with poolNumber among the last admittedEpochCount, or nil. Its hosts are known.
 func (d *Directory) FindPool(poolNumber uint64) *Epoch {
 	epochs := d.getRoster().epochs

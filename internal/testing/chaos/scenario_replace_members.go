@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
@@ -72,6 +73,16 @@ func executeReplaceProducer(ctx context.Context, r *Run) error {
 		return err
 	}
 	r.ExpectWithin("max_gap", r.Observer.ComputeMaxGap(firstNumber), maxResumeDelay)
+	// Two boundaries later, its peers have disconnected the replaced producer.
+	if err := r.waitForBoundaries(ctx, 2); err != nil {
+		return err
+	}
+	status, err := r.GetEndpoint(founders[0]).GetStatus(ctx)
+	if err != nil {
+		return err
+	} else if !strings.Contains(status.Detail, "was replaced in epoch") {
+		return fmt.Errorf("the replaced producer's status is %q, expected it to name the replacement", status.Detail)
+	}
 	// Each seal now needs the newcomer's share.
 	r.AllowExit(founders[0])
 	if err := errors.Join(r.Network.KillNode(int(founders[0])), r.Network.KillNode(int(founders[1])), r.waitForBoundaries(ctx, 1)); err != nil {
