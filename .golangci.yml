@@ -28,7 +28,7 @@ linters:
             - pkg: github.com/sitarapay/bucketchain/internal
               desc: client must not link node code
         product:
-          files: ["$all", "!$test", "!**/byzantine/**", "!**/chaos/**", "!**/bucketchain-chaos/**", "!**/simulation/**"]
+          files: ["$all", "!$test", "!**/byzantine/**", "!**/chaos/**", "!**/bucketchain-chaos/**", "!**/simulation/**", "!**/experiments/**"]
           deny:
             - pkg: github.com/sitarapay/bucketchain/internal/testing/byzantine
               desc: misbehaving nodes must not be linked into bucketchain

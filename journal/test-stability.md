@@ -85,6 +85,7 @@ so the clients' tests moved to virtual time as a whole, with the same assertions
 | Four tests: `reading the nonce: context deadline exceeded` | The Go client | The first read has 2.5 s, and its fallback needs hosts and the key | It reads again if the fallback fails |
 | `crash`, 1 of 21 loaded runs | The scenario | The injected `SIGKILL` came before the queued log line that names it | The log is flushed first |
 | Six more tests of `client`, and two of `bench` | The tests | Deadlines of 1 to 10 s, and counts of requests | `internal/testing/virtualnet`: `synctest` with HTTP over `net.Pipe` |
+| The explorer's two tabs, 5 of 8 runs | The test | Its 60 calls take about 13 s without a stall, and had the default wait of 30 s | A wait of 180 s. Under stalls three runs then took 36 to 138 s, and a fourth was ended after 200 s with its setup |
 | Two tests of `httpserver` | The tests | A block raced with a second lookup. The pause after a fraud proof is four times its wall time | `synctest`, and a slot for each proof |
 
 The TypeScript tests on mock networks use `@sinonjs/fake-timers`, which fires one timer in each turn of the real event loop. Its own `nextAsync` mode

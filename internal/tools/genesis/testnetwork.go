@@ -36,7 +36,7 @@ func IsLeafName(name string) bool { return strings.HasPrefix(name, leafNamePrefi
 // GetSize returns the size with which GenerateTestNetwork generated chain.
 func GetSize(chain *protocol.Chain) Size {
 	size := Size{ProducerCount: len(chain.GetGenesisEpoch().Producers), AccountCount: chain.AccountCount, Parameters: chain.GetGenesisEpoch().Parameters, Epochs: GetEpochOptions(chain)}
-	size.IsVersion2 = chain.Spec.GetVersion() == 2
+	size.IsVersion2 = chain.GetVersion() == 2
 	for _, host := range chain.GetGenesisEpoch().Hosts {
 		if IsLeafName(host.Name) {
 			size.LeafHostCount++

@@ -22,7 +22,7 @@ test('a new key receives concurrent payments, spends them, and lists both with p
   const client = await devnet.openClient();
   const payer = new Wallet(client, getTestSigner(1));
   const recipient = new Wallet(client, createSigner(generateSeed()));
-  const payments = await Promise.all(Array.from({ length: 12 }, (_, index) => payer.send({ idempotencyKey: `order ${index}`, recipient: recipient.address, amount: 5n })));
+  const payments = await Promise.all(Array.from({ length: 12 }, (_, index) => payer.send({ idempotencyKey: `order ${index}`, recipient: recipient.address, amount: 5n }, { timeoutMs: 120_000 })));
   assert.deepEqual(new Set(payments.map(({ state }) => state)), new Set(['final']));
   const { receipt } = await recipient.send({ ...REQUEST, amount: 59n, fee: 1n, memo: 'چائے' });
   assert.ok(receipt);

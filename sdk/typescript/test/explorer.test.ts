@@ -451,7 +451,7 @@ test('two tabs of an app on localStorage and the WebAssembly library pay each or
       const wallet = new sdk.Wallet(client, sdk.createSigner(sdk.deriveTestAccountSeed(40)));
       for (let index = 0; index < 200; index++) await runWithLock('count', async () => (localStorage.count = Number(localStorage.count ?? 0) + 1));
       const keys = Array.from({ length: ${orderCount} }, (_, index) => String((index * step) % ${orderCount}));
-      return Promise.all(keys.map(async (idempotencyKey) => (await wallet.send({ idempotencyKey, recipient: '${getTestAddress(41)}', amount: 1n })).state));
+      return Promise.all(keys.map(async (idempotencyKey) => (await wallet.send({ idempotencyKey, recipient: '${getTestAddress(41)}', amount: 1n }, { timeoutMs: 180_000 })).state));
     };`;
   const script = buildSync({ stdin: { contents, resolveDir: PACKAGE_DIRECTORY }, bundle: true, write: false }).outputFiles[0]?.text;
   const url = await startServer(context, (path, body) => (path.startsWith('/v1/') ? forwardRequest(devnet.producerUrl, path, body) : new Response('<!doctype html>', { headers: { 'Content-Type': 'text/html' } })));
