@@ -46,6 +46,18 @@ Signatures still take 5.9 µs, probably because requests of about 10 transfers a
 With 3 producers of `GOMAXPROCS=2` at 50,000/s, which is 200,000 on 8 cores, three alternating runs gave 32,294, 49,362 and 48,891 final a second before the stream's, the mutex's and the body file's changes, and 46,807, 50,000 and 50,000 after them.
 The median build was longer after them: 392 to 458 ms against 208 to 321. The load average differed by run, and two later concurrent pairs gave 422 and 407 against 245 and 526.
 
+## On 32 otherwise idle cores
+
+AMD EPYC without IFMA, batches, 14 to 20 s of load and no audit. "After" includes every change of that day. The three producers had `GOMAXPROCS=8`, and each served a third of the requests.
+
+| Load | Final a second, at 9ea90537 | After |
+|---|---|---|
+| 3 producers and 1 host, 1 s blocks, 200,000/s | 89,372 and 80,554, with 103,833 and 4,795 fetched transfers | 110,790, with 123 fetched |
+| The same, 100 ms blocks, 120,000/s | | All, with a receipt p99 of 309 ms |
+| 8 producers and 8 hosts, 1 s blocks, 60,000/s | | 56,040; 0.8% were refused or had no receipt in 8 s. The hypervisor withheld 60 s of CPU time |
+
+One earlier and two later runs of the first row exceeded the script's limit of 45 s, and have no result. Its producers used 5.5 of their 8 cores, and the median commit took 37 ms, so what binds there is not established.
+
 ## Large buckets
 
 With 30 million accounts, uniform traffic and memos of 256 bytes, a transfer has 1,076 bytes of payload (`BenchmarkExecute`, plus the memo). So 190,000/s fill 100 buckets of 2 MB, which is the layout `large-buckets.json`.
