@@ -7,7 +7,6 @@ import (
 	"github.com/sitarapay/bucketchain/internal/checker/budget"
 	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
-	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -40,6 +39,9 @@ type Surveyor struct {
 	onAnswers   func()
 	// resultCredits holds the count of results that this host will still verify for each coordinator. Only its requests add to it.
 	resultCredits map[wire.Peer]int
+	// waitingResults is in order of arrival. isVerifying is set while an earlier result is being verified.
+	waitingResults []waitingResult
+	isVerifying    bool
 
 	connectDeadline       time.Duration
 	lastRequestUnixSecond uint64
@@ -124,29 +126,5 @@ func (s *Surveyor) answerQuery(coordinator wire.Peer, query *wire.SurveyQuery) {
 			Epoch: epoch, Direct: signed, Subject: query.Root, Message: g.Chain.BuildSurveyMessage(query.Root, claimsHash),
 			Details: wire.Encode(survey.ExtractClaims(&signed.Answer)), Signature: signature,
 		}, coordinator, route)
-	})
-}
-
-func (s *Surveyor) handleResult(coordinator wire.Peer, result *wire.SurveyResult) {
-	g := s.guard
-	survey.HandleCertificates(g.Finality, coordinator, result.Final, result.Void)
-	epoch := g.epoch
-	if result.PoolNumber != epoch.PoolNumber || !epoch.HasKnownHosts() {
-		return
-	}
-	g.Verify(coordinator, verification.Key{}, func() error {
-		return survey.VerifyResult(g.Chain, epoch.Epoch, epoch.GetHostIndex(g.Self), g.nonce, result)
-	}, func() {
-		if g.epoch != epoch {
-			return
-		}
-		for _, group := range result.Groups {
-			var signers []int
-			for _, host := range group.Hosts.Indexes() {
-				signers = append(signers, int(host))
-			}
-			g.handleGroup(coordinator, signers, survey.ExpandClaims(&group.Claims, result.SharedLists))
-		}
-		s.onAnswers()
 	})
 }

@@ -50,11 +50,17 @@ func HashClaims(answer *wire.RecoveryAnswer, sharedLists []wire.ListReference) p
 	return protocol.HashSurveyClaims(wire.Encode(ExpandClaims(answer, sharedLists)))
 }
 
+// HasBoundedSize reports whether result respects the limits on its groups and shared lists.
+func HasBoundedSize(result *wire.SurveyResult) bool {
+	return len(result.Groups) <= wire.MaxSurveyGroupCount && len(result.SharedLists) <= protocol.MaxListSetSize
+}
+
 // VerifyResult checks that the groups of result are disjoint, and that their hosts signed their claims for a root
-// that commits to the nonce of the host with index requester in epoch, which is -1 outside the pool. It verifies at most one signature for each group.
+// that commits to the nonce of the host with index requester in epoch, which is -1 outside the pool.
+// It verifies the sum of the groups' signatures. With proofs of possession, that proves each group's claims.
 func VerifyResult(chain *protocol.Chain, epoch *protocol.Epoch, requester int, nonce uint64, result *wire.SurveyResult) error {
 	hostCount := len(epoch.Hosts)
-	if len(result.Groups) > wire.MaxSurveyGroupCount || len(result.SharedLists) > protocol.MaxListSetSize {
+	if !HasBoundedSize(result) {
 		return fmt.Errorf("%w: survey has %d groups and %d shared lists, maxima are %d and %d",
 			protocol.ErrInvalid, len(result.Groups), len(result.SharedLists), wire.MaxSurveyGroupCount, protocol.MaxListSetSize)
 	}
@@ -63,6 +69,8 @@ func VerifyResult(chain *protocol.Chain, epoch *protocol.Epoch, requester int, n
 		return fmt.Errorf("%w: path of %d hashes does not fit nonce %d of %d from %d hosts", protocol.ErrInvalid, len(result.Path), result.NonceIndex, result.NonceCount, hostCount)
 	}
 	signers := protocol.NewBitmap(hostCount)
+	var signerGroups []protocol.SignerGroup
+	var points []protocol.Point
 	for index, group := range result.Groups {
 		if len(group.Hosts) != len(signers) || !IsWithinLimits(&group.Claims) {
 			return fmt.Errorf("%w: survey group %d has oversized claims, or its bitmap is not for %d hosts", protocol.ErrInvalid, index, hostCount)
@@ -78,10 +86,15 @@ func VerifyResult(chain *protocol.Chain, epoch *protocol.Epoch, requester int, n
 		if len(checkers) == 0 {
 			return fmt.Errorf("%w: survey group %d has no host", protocol.ErrInvalid, index)
 		}
-		message := chain.BuildSurveyMessage(root, HashClaims(&group.Claims, result.SharedLists))
-		if err := epoch.VerifyCheckerSignature(group.Signature, protocol.SignerGroup{Message: message, Checkers: checkers}); err != nil {
+		point, err := epoch.Scheme.DecodeSignature(group.Signature)
+		if err != nil {
 			return fmt.Errorf("survey group %d: %w", index, err)
 		}
+		message := chain.BuildSurveyMessage(root, HashClaims(&group.Claims, result.SharedLists))
+		points, signerGroups = append(points, point), append(signerGroups, protocol.SignerGroup{Message: message, Checkers: checkers})
+	}
+	if len(points) > 0 && !epoch.Scheme.VerifyCheckers(epoch.Scheme.Aggregate(points), signerGroups...) {
+		return fmt.Errorf("%w: the signatures of the %d survey groups are not those of their hosts", protocol.ErrInvalid, len(points))
 	}
 	return nil
 }
