@@ -10,7 +10,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// pollInterval is how long the host waits for an overdue certificate before each request.
+// pollInterval is how long the host waits for an overdue certificate before the first request, and at least between two.
 const pollInterval = 300 * time.Millisecond
 
 func (h *Host) handleCertificate(certificate *protocol.Certificate, isNewHead bool) {
@@ -22,6 +22,7 @@ func (h *Host) handleCertificate(certificate *protocol.Certificate, isNewHead bo
 	if isNewHead {
 		h.environment.SetFinalNumber(header.Number)
 		h.health.ObserveHead(header)
+		h.nextPollTime = min(h.nextPollTime, h.environment.Loop.Elapsed()+pollInterval)
 		h.relay.Homes.HandleHead(certificate)
 		h.observer.HandleCertificate(certificate)
 		h.voter.HandleFinal(header.Number)
@@ -82,7 +83,7 @@ func (h *Host) pollFinality() {
 		request.Number, peers = 0, append(peers, e.SampleHosts(1)...)
 	}
 	if len(peers) > 0 {
-		h.nextPollTime = e.Loop.Elapsed() + pollInterval
+		h.nextPollTime = e.Loop.Elapsed() + e.DrawRetryDelay(h.health.GetTimeSinceHead()-e.GetCurrentEpoch().BlockInterval(), pollInterval)
 		e.Network.Send(request, peers...)
 	}
 }

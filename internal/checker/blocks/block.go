@@ -28,15 +28,15 @@ type Block struct {
 	// RecordStage notes the first end of a stage of api.BlockTimings.
 	RecordStage func(stage string)
 
-	// source is the latest peer that sent the header. pulledPeers were asked for missing inputs since the last tick.
+	// source is the latest peer that sent the header. pulledPeers were asked for missing inputs since the last retry.
 	source      wire.Peer
 	pulledPeers []wire.Peer
 	// named is the certificate that the header names. It may be unverified while Justification is nil.
 	named             *protocol.Certificate
 	namedAttemptCount int
-	// openTime is a value of Loop.Elapsed.
-	openTime time.Duration
-	stagesMS map[string]float64
+	// openTime and nextRetryTime are values of Loop.Elapsed.
+	openTime, nextRetryTime time.Duration
+	stagesMS                map[string]float64
 }
 
 // GetHeight returns the header's height.

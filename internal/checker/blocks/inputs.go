@@ -101,10 +101,15 @@ func (t *Table) Tick() {
 		if t.Finality.IsDecided(block.GetHeight()) {
 			continue
 		}
-		block.pulledPeers = nil
-		if block.Justification != nil && block.Context != nil || t.Loop.Elapsed() < block.openTime+min(max(minRetryAge, 2*t.finalityDelay), maxRetryAge) {
+		now := t.Loop.Elapsed()
+		if now < block.nextRetryTime {
 			continue
 		}
+		block.pulledPeers = nil
+		if block.Justification != nil && block.Context != nil || now < block.openTime+min(max(minRetryAge, 2*t.finalityDelay), maxRetryAge) {
+			continue
+		}
+		block.nextRetryTime = now + t.DrawRetryDelay(now-block.openTime, 0)
 		peers := slices.Concat([]wire.Peer{block.source}, wire.SamplePeers(t.Network.IsConnected, t.Random, t.Producers, 1), t.SampleHosts(1))
 		if parentNumber := block.Sealed.Header.Number - 1; t.Chain.GetDepth() > 1 && parentNumber > t.Finality.GetHead().Header.Number {
 			t.Network.Send(&wire.FinalRequest{Number: parentNumber}, peers...)

@@ -38,7 +38,7 @@ type session struct {
 
 	isVoidStarted bool
 	voidVote      *wire.VoidVote
-	voidTime      time.Duration
+	nextVoidTime  time.Duration
 }
 
 // advance takes every step that is possible. It is idempotent.

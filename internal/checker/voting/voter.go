@@ -61,10 +61,16 @@ type Options struct {
 type Voter struct {
 	*shared
 	// earlyBackups holds each producer's latest request for a header that has no session.
-	earlyBackups map[wire.Peer]*wire.BackupRequest
+	earlyBackups map[wire.Peer]*earlyBackup
 	finalNumber  uint64
 	// isOutpaced reports that the latest closed block was decided before its draw 0 buckets were verified.
 	isOutpaced bool
+}
+
+// earlyBackup is a request that has preceded its header. Its times are values of Loop.Elapsed.
+type earlyBackup struct {
+	*wire.BackupRequest
+	arrivalTime, nextPullTime time.Duration
 }
 
 // shared is the state that all sessions use.
@@ -82,7 +88,7 @@ type shared struct {
 
 // New returns the voter of a host whose latest final number is finalNumber.
 func New(options Options, finalNumber uint64) *Voter {
-	v := &Voter{earlyBackups: map[wire.Peer]*wire.BackupRequest{}, finalNumber: finalNumber, shared: &shared{
+	v := &Voter{earlyBackups: map[wire.Peer]*earlyBackup{}, finalNumber: finalNumber, shared: &shared{
 		Options:     options,
 		sentVotes:   options.NewCounter("votes", "Votes signed and sent, backup votes included."),
 		backupVotes: options.NewCounter("backup_votes", "Votes signed for backup committees."),
@@ -145,7 +151,7 @@ func (v *Voter) RequestVote(block *blocks.Block, producer wire.Peer, set protoco
 	for _, requester := range v.Producers {
 		if request := v.earlyBackups[requester]; request != nil && request.HeaderHash == block.Hash {
 			delete(v.earlyBackups, requester)
-			v.HandleBackupRequest(requester, request)
+			v.HandleBackupRequest(requester, request.BackupRequest)
 		}
 	}
 }
@@ -157,8 +163,10 @@ func (v *Voter) HandleBackupRequest(sender wire.Peer, request *wire.BackupReques
 	}
 	if s := v.findSession(request.HeaderHash); s != nil {
 		s.handleBackupRequest(sender, request)
+	} else if early := v.earlyBackups[sender]; early != nil && early.HeaderHash == request.HeaderHash {
+		early.BackupRequest = request
 	} else {
-		v.earlyBackups[sender] = request
+		v.earlyBackups[sender] = &earlyBackup{BackupRequest: request, arrivalTime: v.Loop.Elapsed()}
 	}
 }
 
@@ -180,7 +188,8 @@ func (v *Voter) Tick() {
 		}
 	}
 	for _, producer := range v.Producers {
-		if request := v.earlyBackups[producer]; request != nil && !v.IsDecided(request.Height) {
+		if request, now := v.earlyBackups[producer], v.Loop.Elapsed(); request != nil && !v.IsDecided(request.Height) && now >= request.nextPullTime {
+			request.nextPullTime = now + v.DrawRetryDelay(now-request.arrivalTime, 0)
 			v.Network.Send(&wire.SealedBlockRequest{HeaderHash: request.HeaderHash}, producer)
 		}
 	}

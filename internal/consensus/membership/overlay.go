@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -23,6 +24,13 @@ const (
 // If the address book pins no host, the hosts form defaultPinnedCount classes by their node ID, and one mesh
 // host of each is pinned. With 30% dishonest, all are in 1 network of 120.
 const defaultPinnedCount = 4
+
+// Overlay.GetMaxRetryDelay is retryDelayPerLeaf for each leaf, within the other two.
+const (
+	retryDelayPerLeaf   = 4 * time.Millisecond
+	smallPoolRetryDelay = time.Second
+	largePoolRetryDelay = 8 * time.Second
+)
 
 // Overlay divides the hosts into mesh hosts, which connect to each other and to every producer, and leaves, which
 // connect only to their uplinks. Every node computes it from its address book and the admitted nodes, so it follows the
@@ -43,7 +51,7 @@ type layout struct {
 	// isLeaf and seeds are indexed by peer. A default pinned host has the seed of its class, so its successor gets exactly its leaves.
 	isLeaf    []bool
 	seeds     []uint64
-	hasLeaves bool
+	leafCount int
 	// uplinks is filled on demand, and shared by consecutive layouts with the same mesh.
 	uplinks *wire.PeerTable[atomic.Pointer[[UplinkCount]wire.Peer]]
 
@@ -61,7 +69,7 @@ func (d *Directory) NewOverlay(hasAddress func(wire.Peer) bool, pinnedHosts []wi
 func (d *Directory) NewOpenOverlay(isListed, isAnnounced func(wire.Peer) bool, pinnedHosts []wire.Peer) *Overlay {
 	o := &Overlay{directory: d, isListed: isListed, configuredPinned: pinnedHosts}
 	o.hasAddress = func(peer wire.Peer) bool { return isListed(peer) || isAnnounced(peer) }
-	if l := o.updateLayout(true); !l.hasLeaves && !d.CanChange() || len(l.producers)+len(l.unpinnedHosts)+len(l.pinnedHosts) == 0 {
+	if l := o.updateLayout(true); l.leafCount == 0 && !d.CanChange() || len(l.producers)+len(l.unpinnedHosts)+len(l.pinnedHosts) == 0 {
 		return nil
 	}
 	return o
@@ -107,7 +115,9 @@ func (o *Overlay) computeLayout(r *roster) *layout {
 	for _, peer := range slices.Concat(r.producers, r.hosts) {
 		switch {
 		case !o.hasAddress(peer):
-			l.hasLeaves = l.hasLeaves || l.isLeaf[peer]
+			if l.isLeaf[peer] {
+				l.leafCount++
+			}
 		case r.members[peer].Role == RoleProducer:
 			l.producers = append(l.producers, peer)
 		case slices.Contains(o.configuredPinned, peer):
@@ -169,7 +179,16 @@ func (o *Overlay) GetRevision() uint64 {
 func (o *Overlay) IsLeaf(peer wire.Peer) bool { return o != nil && o.getLayout().isLeaf[peer] }
 
 // HasLeaves reports whether an admitted host is a leaf.
-func (o *Overlay) HasLeaves() bool { return o != nil && o.getLayout().hasLeaves }
+func (o *Overlay) HasLeaves() bool { return o != nil && o.getLayout().leafCount > 0 }
+
+// GetMaxRetryDelay returns the longest delay between two transmissions of a request that every leaf may send or get.
+// It grows with the leaves, because all their retries meet at the producers and pinned hosts (journal/cold-start.md).
+func (o *Overlay) GetMaxRetryDelay() time.Duration {
+	if o == nil {
+		return smallPoolRetryDelay
+	}
+	return min(max(time.Duration(o.getLayout().leafCount)*retryDelayPerLeaf, smallPoolRetryDelay), largePoolRetryDelay)
+}
 
 // ListPinnedHosts returns the pinned mesh hosts by node ID. The caller must not modify the result.
 func (o *Overlay) ListPinnedHosts() []wire.Peer {

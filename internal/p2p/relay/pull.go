@@ -11,12 +11,8 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const (
-	// The timeout doubles with every pull after the first, up to maxPullInterval if that is more than one timeout.
-	maxPullInterval = time.Second
-	// routedSourceCount producers get a routed pull, because a faulty uplink can lose each request and each answer.
-	routedSourceCount = 3
-)
+// routedSourceCount producers get a routed pull, because a faulty uplink can lose each request and each answer.
+const routedSourceCount = 3
 
 // pullState times the pulls of a manifest or a bucket.
 type pullState struct {
@@ -26,10 +22,11 @@ type pullState struct {
 	isOverdue bool
 }
 
-func (s *pullState) getDeadline(timeout time.Duration) time.Duration {
+// getDeadline doubles timeout with every pull after the first, up to maxInterval if that is more than one timeout.
+func (s *pullState) getDeadline(timeout, maxInterval time.Duration) time.Duration {
 	switch {
 	case s.pullCount > 0:
-		return s.lastPullTime + max(timeout, min(timeout<<min(s.pullCount-1, 8), maxPullInterval))
+		return s.lastPullTime + max(timeout, min(timeout<<min(s.pullCount-1, 8), maxInterval))
 	case s.isOverdue:
 		return s.startTime
 	}
@@ -37,8 +34,8 @@ func (s *pullState) getDeadline(timeout time.Duration) time.Duration {
 }
 
 // startPullIfDue reports whether a pull is due, and counts it if so. Its margin joins the fetches of one loop event.
-func (s *pullState) startPullIfDue(now, timeout time.Duration) bool {
-	if s.getDeadline(timeout) > now+timeout/16 {
+func (s *pullState) startPullIfDue(now, timeout, maxInterval time.Duration) bool {
+	if s.getDeadline(timeout, maxInterval) > now+timeout/16 {
 		return false
 	}
 	s.recordPull(now)
@@ -75,18 +72,19 @@ func (r *Receiver) checkTimeouts(block *incomingBlock) {
 
 // pullManifest asks one more producer than may be faulty.
 func (r *Receiver) pullManifest(block *incomingBlock, now, timeout time.Duration) (nextDeadline time.Duration) {
-	if block.manifestPulls.startPullIfDue(now, timeout) {
+	maxInterval := r.Overlay.GetMaxRetryDelay()
+	if block.manifestPulls.startPullIfDue(now, timeout, maxInterval) {
 		pulls := pullList{}
 		for _, producer := range wire.SamplePeers(r.newProducerFilter(&block.manifestPulls), r.Random, block.ProducerPeers, block.GetFaultLimit()+1) {
 			pulls[producer] = nil
 		}
 		r.sendPulls(block, pulls)
 	}
-	return block.manifestPulls.getDeadline(timeout)
+	return block.manifestPulls.getDeadline(timeout, maxInterval)
 }
 
 func (r *Receiver) pullBuckets(block *incomingBlock, now, timeout time.Duration) (nextDeadline time.Duration) {
-	pulls := pullList{}
+	pulls, maxInterval := pullList{}, r.Overlay.GetMaxRetryDelay()
 	nextDeadline = math.MaxInt64
 	for _, current := range block.fetches {
 		if current.result != nil || !current.isRequested {
@@ -96,7 +94,7 @@ func (r *Receiver) pullBuckets(block *incomingBlock, now, timeout time.Duration)
 		if isIdle {
 			current.recordPull(now)
 		}
-		if isIdle || current.startPullIfDue(now, timeout) {
+		if isIdle || current.startPullIfDue(now, timeout, maxInterval) {
 			sources := []wire.Peer{r.selectProducer(block, current, current.pullCount-1)}
 			for index := 1; index < routedSourceCount && r.isRoutedPull(&current.pullState); index++ {
 				sources = append(sources, r.selectProducer(block, current, current.pullCount-1+index))
@@ -106,7 +104,7 @@ func (r *Receiver) pullBuckets(block *incomingBlock, now, timeout time.Duration)
 				pulls.addFetch(current, source)
 			}
 		}
-		nextDeadline = min(nextDeadline, current.getDeadline(timeout), r.computeIdleDeadline(&block.progress, &current.pullState, now, timeout))
+		nextDeadline = min(nextDeadline, current.getDeadline(timeout, maxInterval), r.computeIdleDeadline(&block.progress, &current.pullState, now, timeout))
 	}
 	r.sendPulls(block, pulls)
 	return nextDeadline
