@@ -18,7 +18,7 @@ import (
 )
 
 // queryBackoff spaces the repetitions of unanswered queries.
-var queryBackoff = pool.Backoff{Initial: 400 * time.Millisecond, Max: time.Second}
+var queryBackoff = pool.Backoff{Initial: 400 * time.Millisecond, Max: time.Second, IsExtended: true}
 
 const (
 	// minTrustDelay is the least time without a new final block after which a host may trust its record.

@@ -8,7 +8,11 @@ import (
 )
 
 // Backoff is the delay after each round of a request. It doubles from Initial to Max, and PerHost is added for each mesh host of the epoch.
-type Backoff struct{ Initial, Max, PerHost time.Duration }
+type Backoff struct {
+	Initial, Max, PerHost time.Duration
+	// IsExtended lets Messenger.DrawRetryDelay exceed that delay. It is for a query that many nodes make at once.
+	IsExtended bool
+}
 
 // Query is a request that a pool quorum must answer. Its answers go into a tally: Answers, Signatures or an aggregator of votes.
 type Query struct {
@@ -27,7 +31,9 @@ type Collection struct {
 	messenger       *Messenger
 	query           Query
 	nextTime, delay time.Duration
-	roundCount      int
+	// firstTime is that of the first round.
+	firstTime  time.Duration
+	roundCount int
 }
 
 // CollectQuorum returns the collection of query. It sends nothing before Poll.
@@ -45,7 +51,13 @@ func (c *Collection) Poll(now time.Duration) {
 	}
 	backoff := c.query.Backoff
 	c.delay = min(max(2*c.delay, backoff.Initial), backoff.Max)
+	if c.roundCount == 0 {
+		c.firstTime = now
+	}
 	c.nextTime = now + c.delay
+	if backoff.IsExtended {
+		c.nextTime = now + c.messenger.DrawRetryDelay(now-c.firstTime, c.delay)
+	}
 	for _, peer := range c.query.Epoch.HostPeers {
 		if !c.messenger.topology.Overlay.IsLeaf(peer) {
 			c.nextTime += backoff.PerHost

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// A vote request is repeated after twice the previous block's voting time, within these bounds, then with backoff.
+	// A vote request is repeated after twice the previous block's voting time, at least minRepeatInterval and at most
+	// Overlay.GetMaxRetryDelay. That delay then doubles up to maxRepeatInterval, and grows further only with many leaves.
 	minRepeatInterval = 300 * time.Millisecond
 	maxRepeatInterval = time.Second
 	// listSetInterval is the least time between vote requests with different list sets. It doubles with each set.
@@ -70,9 +71,9 @@ func (c *Certifier) requestVotes(block *sealedBlock, listSet protocol.ListSet) {
 
 // collectVotes restarts the repetitions of the block's request, which include the named certificate.
 func (c *Certifier) collectVotes(block *sealedBlock) {
-	delay, isFraud := min(max(2*c.votingTime, minRepeatInterval), maxRepeatInterval), false
+	delay, isFraud := min(max(2*c.votingTime, minRepeatInterval), c.Overlay.GetMaxRetryDelay()), false
 	block.repeats = c.CollectQuorum(pool.Query{
-		Epoch: block.epoch, StartTime: c.Uptime + delay, Backoff: pool.Backoff{Initial: 2 * delay, Max: maxRepeatInterval},
+		Epoch: block.epoch, StartTime: c.Uptime + delay, Backoff: pool.Backoff{Initial: 2 * delay, Max: max(delay, maxRepeatInterval), IsExtended: true},
 		BuildRequest: func() wire.Message {
 			isFraud = c.Records.FindSealedFraudProof(block.hash) != nil
 			return block.newMessage(true)
