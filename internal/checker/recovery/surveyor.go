@@ -63,11 +63,11 @@ func NewSurveyor(guard *Guard, options SurveyorOptions) *Surveyor {
 	return s
 }
 
-// Tick requests a survey once in each second in which the guard needs one.
+// Tick requests a survey as soon as the guard needs one, and then once in each second of Schedule.IsRetrySecond.
 func (s *Surveyor) Tick() {
 	g := s.guard
 	unixSecond := survey.GetUnixSecond(g.Loop.Now())
-	if !g.Overlay.HasLeaves() || unixSecond == s.lastRequestUnixSecond || !g.needsSurvey() {
+	if !g.Overlay.HasLeaves() || unixSecond == s.lastRequestUnixSecond || s.requestCount > 0 && !s.schedule.IsRetrySecond(unixSecond) || !g.needsSurvey() {
 		return
 	}
 	if g.Loop.Elapsed() < s.connectDeadline && !slices.ContainsFunc(g.Producers, g.Network.IsConnected) {

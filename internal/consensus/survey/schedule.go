@@ -60,6 +60,14 @@ func (s *Schedule) ListCoordinators(unixSecond uint64) []wire.Peer {
 	return append(coordinators, slices.MaxFunc(unpinnedHosts, func(left, right wire.Peer) int { return cmp.Compare(computeScore(left), computeScore(right)) }))
 }
 
+// IsRetrySecond reports whether hosts repeat their requests in unixSecond. It holds for one second in each window of
+// half of Overlay.GetMaxRetryDelay. All hosts choose the same one, because each round costs every host a signature, however
+// few request it. Its offset is pseudorandom, so that it selects every coordinator.
+func (s *Schedule) IsRetrySecond(unixSecond uint64) bool {
+	windowSize := max(uint64(s.overlay.GetMaxRetryDelay()/2/RoundInterval), 1)
+	return unixSecond%windowSize == rand.NewPCG(s.seed, unixSecond/windowSize).Uint64()%windowSize
+}
+
 // IsCoordinator reports whether peer may start a round in second.
 func (s *Schedule) IsCoordinator(peer wire.Peer, unixSecond uint64) bool {
 	return slices.Contains(s.ListCoordinators(unixSecond), peer)
