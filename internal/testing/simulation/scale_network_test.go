@@ -67,8 +67,8 @@ type scaleNetwork struct {
 
 // producerCost omits the messages between producers. cpuTime omits sockets, TLS and BLS, whose operations are counted.
 type producerCost struct {
-	messageCount, byteCount, decodingCount, pairingCount int
-	cpuTime                                              time.Duration
+	messageCount, byteCount, decodingCount, pairingCount, extraGroupCount int
+	cpuTime                                                               time.Duration
 }
 
 // newScaleNetwork returns a started network with one mesh host for every checkersPerMeshHost checkers.
@@ -303,7 +303,7 @@ func (s meteredScheme) DecodeHinted(signature protocol.Signature, hint []byte) (
 }
 
 func (s meteredScheme) VerifyCheckers(point protocol.Point, groups ...protocol.SignerGroup) bool {
-	s.cost.pairingCount++
+	s.cost.pairingCount, s.cost.extraGroupCount = s.cost.pairingCount+1, s.cost.extraGroupCount+len(groups)-1
 	return s.Scheme.VerifyCheckers(point, groups...)
 }
 

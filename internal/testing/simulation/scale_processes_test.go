@@ -21,6 +21,8 @@ const (
 	decodingCost = 47 * time.Microsecond
 	signingCost  = 500 * time.Microsecond
 	pairingCost  = 1300 * time.Microsecond
+	// extraGroupCost is the hash and the Miller loop of each further message in a verification.
+	extraGroupCost = 550 * time.Microsecond
 )
 
 // scaleProcess is a node of a scaleNetwork across restarts.
@@ -33,6 +35,9 @@ type scaleProcess struct {
 	// host is nil unless the node is a whole host, which has one core that is busy until busyUntil.
 	host      *checker.Host
 	busyUntil time.Duration
+	// slowdown, if not 0, multiplies each cost, as the other processes on that core would. cpuTime is the sum of the costs without it.
+	slowdown int
+	cpuTime  time.Duration
 	// receivedCount is the count of the messages that the node has received.
 	receivedCount int
 }
@@ -42,7 +47,7 @@ func (p *scaleProcess) chargeCore(now, cost time.Duration) time.Duration {
 	if p.host == nil {
 		return 0
 	}
-	p.busyUntil = max(p.busyUntil, now) + cost
+	p.busyUntil, p.cpuTime = max(p.busyUntil, now)+cost*time.Duration(max(p.slowdown, 1)), p.cpuTime+cost
 	return p.busyUntil - now
 }
 
@@ -58,7 +63,8 @@ func (l singleCoreLoop) Go(work func() func()) {
 		cost := &l.network.hostCost
 		*cost = producerCost{}
 		completion := work()
-		delay := l.process.chargeCore(l.Elapsed(), jobCost+cost.cpuTime+time.Duration(cost.decodingCount)*decodingCost+time.Duration(cost.pairingCount)*pairingCost)
+		delay := l.process.chargeCore(l.Elapsed(), jobCost+cost.cpuTime+time.Duration(cost.decodingCount)*decodingCost+time.Duration(cost.pairingCount)*pairingCost+
+			time.Duration(cost.extraGroupCount)*extraGroupCost)
 		if completion != nil {
 			l.After(delay, completion)
 		}

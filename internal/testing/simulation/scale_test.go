@@ -46,7 +46,7 @@ func (n *scaleNetwork) runBlocks(t *testing.T, name string, count int, nonce *ui
 		t.Fatalf("%s: %d blocks became final in %d s", name, len(times), count)
 	}
 	divisor := count * scaleProducerCount
-	mean := producerCost{n.cost.messageCount / divisor, n.cost.byteCount / divisor, n.cost.decodingCount / divisor, n.cost.pairingCount / divisor, n.cost.cpuTime / time.Duration(divisor)}
+	mean := producerCost{n.cost.messageCount / divisor, n.cost.byteCount / divisor, n.cost.decodingCount / divisor, n.cost.pairingCount / divisor, n.cost.extraGroupCount / divisor, n.cost.cpuTime / time.Duration(divisor)}
 	t.Logf("%-28s %6d messages %9d bytes %5d decodings %4d pairings %4d ms of CPU; finality %v",
 		name, mean.messageCount, mean.byteCount, mean.decodingCount, mean.pairingCount, mean.cpuTime.Milliseconds(), times)
 	return mean, slices.Max(append(slices.Clone(times), 0))
