@@ -34,6 +34,11 @@ func (f *surveyFixture) receiveGroup(hosts []wire.Peer, claims wire.RecoveryAnsw
 }
 
 func (f *surveyFixture) deliverGroup(coordinator wire.Peer, hosts []wire.Peer, claims wire.RecoveryAnswer, sharedLists ...wire.ListReference) {
+	f.surveyor.HandleMessage(coordinator, f.buildResult(hosts, claims, sharedLists...))
+	f.scheduler.RunFor(time.Second)
+}
+
+func (f *surveyFixture) buildResult(hosts []wire.Peer, claims wire.RecoveryAnswer, sharedLists ...wire.ListReference) *wire.SurveyResult {
 	chain := f.guard.Chain
 	group := wire.SurveyGroup{Claims: claims, Hosts: protocol.NewBitmap(len(chain.GetGenesisEpoch().Hosts))}
 	var checkers []uint32
@@ -43,8 +48,7 @@ func (f *surveyFixture) deliverGroup(coordinator wire.Peer, hosts []wire.Peer, c
 	}
 	message := chain.BuildSurveyMessage(protocol.HashSurveyNonce(0, f.nonce), survey.HashClaims(&claims, sharedLists))
 	group.Signature = f.testChain.SignQuorum(message, checkers).Signature
-	f.surveyor.HandleMessage(coordinator, &wire.SurveyResult{Nonce: f.nonce, NonceCount: 1, SharedLists: sharedLists, Groups: []wire.SurveyGroup{group}})
-	f.scheduler.RunFor(time.Second)
+	return &wire.SurveyResult{Nonce: f.nonce, NonceCount: 1, SharedLists: sharedLists, Groups: []wire.SurveyGroup{group}}
 }
 
 func TestHostCountsOnceAcrossDirectAnswersAndReplayedResults(t *testing.T) {
@@ -94,5 +98,43 @@ func TestHeaderInASurveyGroupRestrictsSigningAndIsAttributedToASigner(t *testing
 	f.receiveGroup(f.hosts[5:6], wire.RecoveryAnswer{Headers: []protocol.SealedHeader{{Header: known}}})
 	if !f.guard.MaySign(&known) || f.guard.MaySign(&other) || f.headerSender != f.hosts[5] {
 		t.Fatalf("MaySign is %t for the header from peer %d and %t for another", f.guard.MaySign(&known), f.headerSender, f.guard.MaySign(&other))
+	}
+}
+
+// An invalid signature shows whether a group is verified, because that bans the coordinator.
+func TestHostVerifiesOnlyGroupsThatCanImproveAnAnswer(t *testing.T) {
+	for name, test := range map[string]struct {
+		known, next wire.RecoveryAnswer
+		hostCount   int
+		isVerified  bool
+	}{
+		"complete answers": {hostCount: 3},
+		"still recovering": {known: wire.RecoveryAnswer{IsRecovering: true}, next: wire.RecoveryAnswer{IsRecovering: true, SignedHeight: 1}, hostCount: 3},
+		"lower rank":       {known: wire.RecoveryAnswer{IsRecovering: true}, next: wire.RecoveryAnswer{DecidedHeight: 9}, hostCount: 3},
+		"recovered since":  {known: wire.RecoveryAnswer{IsRecovering: true}, hostCount: 3, isVerified: true},
+		"one further host": {hostCount: 4, isVerified: true},
+		"unproven so far":  {known: wire.RecoveryAnswer{DecidedHeight: 9}, hostCount: 3, isVerified: true},
+	} {
+		f := newSurveyFixture(t)
+		f.receiveGroup(f.hosts[:3], test.known)
+		f.surveyor.Tick()
+		result := f.buildResult(f.hosts[:test.hostCount], test.next)
+		result.Groups[0].Signature = protocol.Signature{}
+		f.surveyor.HandleMessage(f.coordinator, result)
+		if f.scheduler.RunFor(500 * time.Millisecond); f.guard.Verifications.IsBanned(f.coordinator) != test.isVerified {
+			t.Errorf("%s: the coordinator's ban is %t, expected %t", name, !test.isVerified, test.isVerified)
+		}
+	}
+}
+
+func TestWaitingResultIsNotVerifiedOnceAnEarlierOneHasItsAnswers(t *testing.T) {
+	f := newSurveyFixture(t)
+	f.surveyor.Tick()
+	valid, invalid := f.buildResult(f.hosts, wire.RecoveryAnswer{IsRecovering: true}), f.buildResult(f.hosts, wire.RecoveryAnswer{IsRecovering: true})
+	invalid.Groups[0].Signature = protocol.Signature{}
+	f.surveyor.HandleMessage(f.coordinator, valid)
+	f.surveyor.HandleMessage(f.coordinator, invalid)
+	if f.scheduler.RunFor(500 * time.Millisecond); f.guard.IsRecovering() || f.guard.Verifications.IsBanned(f.coordinator) {
+		t.Fatalf("IsRecovering is %t, and the coordinator's ban is %t", f.guard.IsRecovering(), f.guard.Verifications.IsBanned(f.coordinator))
 	}
 }

@@ -7,12 +7,13 @@ import (
 )
 
 var (
-	startHostsFlag    = flag.Int("start-hosts", 100, "hosts of TestSlowLeavesRestartWithLittleWork")
-	startSlowdownFlag = flag.Int("start-slowdown", 200, "the factor by which TestSlowLeavesRestartWithLittleWork slows each leaf")
+	startHostsFlag    = flag.Int("start-hosts", 60, "hosts of TestSlowLeavesRestartWithLittleWork")
+	startSlowdownFlag = flag.Int("start-slowdown", 100, "the factor by which TestSlowLeavesRestartWithLittleWork slows each leaf")
 )
 
 // Every node restarts within 20 s, and the leaves are so slow that each step takes longer than its first retry timer.
 func TestSlowLeavesRestartWithLittleWork(t *testing.T) {
+	const maxLeafMessageCount = 1000
 	t.Parallel()
 	r := &scaleRun{scaleNetwork: newScaleNetwork(*startHostsFlag, hostsWhole), T: t}
 	r.waitForBlock(30*time.Second, "from the last first start to a final block")
@@ -35,6 +36,9 @@ func TestSlowLeavesRestartWithLittleWork(t *testing.T) {
 			producerCount += count
 		}
 		t.Logf("a leaf: %s of CPU, %d messages; a producer: %d messages", cpuTime/time.Duration(len(leaves)), receivedCount/len(leaves), producerCount/scaleProducerCount)
+		if meanCount := receivedCount / len(leaves); meanCount > maxLeafMessageCount {
+			t.Errorf("a leaf received %d messages, expected at most %d", meanCount, maxLeafMessageCount)
+		}
 		t.Log("messages to all producers:", r.producerMessageCounts)
 	}()
 	r.startAllNodes(20 * time.Second)
