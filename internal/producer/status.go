@@ -54,6 +54,8 @@ type statusSnapshot struct {
 	hasHalted         bool
 	// refusalReason tells why the producer refuses transfers although it follows the chain, or is empty.
 	refusalReason string
+	// absenceReason tells why the node is no producer of its current epoch, or is empty.
+	absenceReason string
 }
 
 func newStatus(node *environment.Environment, monitor *health.Monitor) *status {
@@ -78,6 +80,9 @@ func (s *status) checkCurrent() error {
 }
 
 func (s *status) checkAdmission() error {
+	if reason := s.snapshot.Load().absenceReason; reason != "" {
+		return api.NewError(api.CodeNotReady, "%s", reason)
+	}
 	if reason := cmp.Or(s.snapshot.Load().lagReason, s.GetPauseReason()); reason != "" && s.loop.Elapsed() >= s.snapshot.Load().admissionDeadline {
 		return api.NewError(api.CodeNotReady, "%s", reason)
 	}
@@ -117,6 +122,7 @@ func (p *Producer) findLagReason() string {
 
 func (p *Producer) publishStatus() {
 	snapshot := &statusSnapshot{lagReason: p.findLagReason(), hasHalted: p.node.Loop.IsClosed(), refusalReason: p.findExclusionReason()}
+	snapshot.absenceReason = p.describeAbsenceFromProducers()
 	snapshot.isIsolated = 1+p.liveness.CountMatches(func(heartbeat *wire.Heartbeat) bool { return heartbeat.IsVoting }) <= p.node.GetCurrentEpoch().GetFaultLimit()
 	if p.status.IsHeadOld(&p.Ledger.Store.GetHead().Header) {
 		snapshot.refusalReason = stalledReason
@@ -219,6 +225,8 @@ func (p *Producer) describeReplacement() string {
 func (p *Producer) GetStatus() api.Status {
 	status := p.status.GetStatus(&p.Ledger.Store.GetHead().Header)
 	status.Name, status.Role, status.Leader = p.node.Directory.GetMember(p.node.Self).Name, api.RoleProducer, p.status.snapshot.Load().leader
+	// Peers disconnect a node that is no producer. With Stalled, it would hold wallets' submissions until their timeout.
+	status.Stalled = status.Stalled && p.status.snapshot.Load().absenceReason == ""
 	status.FirstNumber = p.Ledger.Store.GetFirstNumber(status.FinalNumber)
 	return status
 }

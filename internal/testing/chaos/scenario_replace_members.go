@@ -73,15 +73,8 @@ func executeReplaceProducer(ctx context.Context, r *Run) error {
 		return err
 	}
 	r.ExpectWithin("max_gap", r.Observer.ComputeMaxGap(firstNumber), maxResumeDelay)
-	// Two boundaries later, its peers have disconnected the replaced producer.
-	if err := r.waitForBoundaries(ctx, 2); err != nil {
+	if err := r.checkReplacedProducer(ctx, founders[0]); err != nil {
 		return err
-	}
-	status, err := r.GetEndpoint(founders[0]).GetStatus(ctx)
-	if err != nil {
-		return err
-	} else if !strings.Contains(status.Detail, "was replaced in epoch") {
-		return fmt.Errorf("the replaced producer's status is %q, expected it to name the replacement", status.Detail)
 	}
 	// Each seal now needs the newcomer's share.
 	r.AllowExit(founders[0])
@@ -106,6 +99,25 @@ func executeReplaceProducer(ctx context.Context, r *Run) error {
 		return err
 	}
 	return errors.Join(r.waitForReadiness(ctx, r.GetName(leaf), r.GetEndpoint(leaf)), r.waitForGateway(ctx, 0))
+}
+
+// checkReplacedProducer reads the status of peer once the other nodes have disconnected it.
+func (r *Run) checkReplacedProducer(ctx context.Context, peer wire.Peer) error {
+	if err := r.waitForBoundaries(ctx, 2); err != nil {
+		return err
+	}
+	var detail string
+	var isStalled bool
+	err := WaitUntil(ctx, "the replaced producer to miss final blocks", func() bool {
+		if status, err := r.GetEndpoint(peer).GetStatus(ctx); err == nil {
+			detail, isStalled = status.Detail, status.Stalled
+		}
+		return strings.Contains(detail, "no new final block")
+	})
+	if err == nil && (isStalled || !strings.Contains(detail, "was replaced in epoch")) {
+		err = fmt.Errorf("the replaced producer has stalled %t and the detail %q, expected false and the replacement", isStalled, detail)
+	}
+	return err
 }
 
 // saveBookWithoutFounders replaces the shared address book with that of seed, less the addresses of the founders.
