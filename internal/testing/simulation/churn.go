@@ -191,8 +191,8 @@ func (o *observer) checkBonds(previous, next *protocol.EpochState) {
 				o.reportViolation(PromiseStake, "%s is honest, but its bond %d is forfeited in epoch %d", n.name, bond.ID, next.Record.Index)
 			case bond.CanExit() && !changed.CanExit() && !isLeaver && !changed.IsForfeited && (!bond.IsSuspected() || next.Record.Index < bond.SuspectedEpoch+3):
 				o.reportViolation(PromiseStake, "bond %d of %s leaves in epoch %d without an exit or three epochs of suspicion", bond.ID, n.name, next.Record.Index)
-			case bond.Status == protocol.BondWaiting && changed.Status == protocol.BondUnbonding && o.isHealed && o.isProgressRequired() && bond.SuspectedEpoch >= o.healedEpoch:
-				o.reportViolation(PromiseStake, "bond %d of %s is refunded in epoch %d, although its host has run since epoch %d", bond.ID, n.name, next.Record.Index, o.healedEpoch)
+			case bond.CanExit() && !changed.CanExit() && !isLeaver && !changed.IsForfeited && o.isHealed && o.isProgressRequired() && bond.SuspectedEpoch >= o.healedEpoch:
+				o.reportViolation(PromiseStake, "bond %d of %s leaves in epoch %d, although its host has run since epoch %d", bond.ID, n.name, next.Record.Index, o.healedEpoch)
 			}
 		}
 	}

@@ -78,7 +78,10 @@ func TestChainHaltsAtTheClosingLimitUntilAnUpdateIsApproved(t *testing.T) {
 func TestMutatedMessagesStopNoNodeAtBoundaries(t *testing.T) {
 	t.Parallel()
 	m := newMutator()
-	if violation := Run(*firstSeedFlag, Options{PipelineDepth: 2, EpochDuration: shortEpochDuration, setUp: m.attach}).Violation; violation != nil && violation.Promise == PromiseNoProcessFault {
-		t.Error(violation)
+	for _, changesMembers := range []bool{false, true} {
+		options := Options{PipelineDepth: 2, EpochDuration: shortEpochDuration, HasChurn: changesMembers, ChangesProducers: changesMembers, setUp: m.attach}
+		if violation := Run(*firstSeedFlag, options).Violation; violation != nil && violation.Promise == PromiseNoProcessFault {
+			t.Errorf("with changesMembers %t: %v", changesMembers, violation)
+		}
 	}
 }
