@@ -180,7 +180,7 @@ func (c *Coordinator) startRound(unixSecond uint64) {
 	c.startedRounds.Inc()
 	// The later tiers are requesters' later attempts.
 	r.query.Route = c.SelectRoute(epoch, slices.Index(c.schedule.ListCoordinators(unixSecond), c.Self), nil)
-	if c.Directory.IsProducer(c.Self) && c.hasRepeatedRequest(r) { // Every mesh host may be dishonest.
+	if c.hasRepeatedRequest(r) { // Every other mesh host may be dishonest.
 		r.query.Route = wire.DirectRoute
 	}
 	c.lastRequests = r.requests

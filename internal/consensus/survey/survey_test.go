@@ -82,7 +82,7 @@ func (*fixture) IsConnected(wire.Peer) bool { return false }
 func (f *fixture) Send(message wire.Message, peers ...wire.Peer) {
 	if query, isQuery := message.(*wire.SurveyQuery); isQuery {
 		f.queries = append(f.queries, query)
-	} else if positions.GetHostIndex(f.Chain, peers[0]) == requester {
+	} else if len(peers) > 0 && positions.GetHostIndex(f.Chain, peers[0]) == requester {
 		decoded, err := wire.Decode(wire.Encode(message))
 		if err != nil {
 			f.t.Fatal(err)
@@ -251,6 +251,31 @@ func TestResultOfADishonestCoordinatorIsRejected(t *testing.T) {
 		forgeResult(forged)
 		if err := survey.VerifyResult(f.Chain, f.Chain.GetGenesisEpoch(), requester, nonce, forged); !errors.Is(err, protocol.ErrInvalid) {
 			t.Errorf("%s: error is %v, expected ErrInvalid", name, err)
+		}
+	}
+}
+
+// Recovery needs only one honest mesh host, although the others may sum nothing.
+func TestMeshHostTakesDirectAnswersForARepeatedRequestInALargePool(t *testing.T) {
+	const meshHostCount = 3
+	f := newFixture(t)
+	options := testchain.NewOptions()
+	options.HostCount, options.CheckerCount = 600, 600
+	f.Network = testchain.New(options)
+	directory := membership.NewChainDirectory(f.Chain)
+	epoch := directory.GetGenesisEpoch()
+	overlay := directory.NewOverlay(func(peer wire.Peer) bool { return epoch.GetHostIndex(peer) < meshHostCount }, epoch.HostPeers[:1])
+	for _, self := range epoch.HostPeers[:meshHostCount] {
+		e := environment.New(f.scheduler.NewLoop(), environment.Options{
+			Chain: f.Chain, Self: self, Network: f, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)), Overlay: overlay,
+		})
+		f.coordinator, f.queries = survey.NewCoordinator(survey.Options{Environment: e, Finality: f, Lists: f, WorkerCount: 2}), nil
+		for count := range 2 {
+			f.deliverMessage(requester, &wire.SurveyRequest{Nonce: nonce})
+			f.waitForQueries(count + 1)
+		}
+		if first, second := f.queries[0].Route, f.queries[1].Route; first == wire.DirectRoute || second != wire.DirectRoute {
+			t.Errorf("node %d uses the routes %d and %d, expected sums and then direct answers", self, first, second)
 		}
 	}
 }
