@@ -22,7 +22,7 @@ The last was built. A leaf's summing host is then not its nearest, which costs a
 ## Rules
 
 1. Round 0 uses a random unpinned index, odd rounds the pinned hosts, and even ones another random index. A repetition for at most 512 leaves takes direct answers, so small pools keep the router's four paths.
-   So does every sixth round, and a producer's survey for a host that its last one did not satisfy. Without those, 1,000 dishonest mesh hosts could stop approvals and recovery despite honest producers.
+   So does every sixth round, and a coordinator's survey for a host that its last one did not satisfy. Without those, 1,000 dishonest mesh hosts could stop approvals and recovery despite honest producers.
 2. A collector takes a sum only of hosts that the round asks, that belong to its sender, and that no other sum of the round has named. It takes three from a sender for one message.
 3. A late sum counts unless it overlaps a sum of a later round, which replaces it. A host's own signature counts while no sum covers it.
 4. The collector verifies sums within 50 ms even without a quorum, so an invalid one does not hide its leaves from the next round. It ignores that sender's later sums.
