@@ -42,3 +42,35 @@ that case, once the history proves that the order is unpaid.
 
 **Liveness.** Only a rising number proves progress, but waiting for one would add half an interval to every first balance. A timestamp
 that agrees with the local clock is accepted at once. Any other makes the client wait for a block, and learn the clocks' offset from it.
+
+## The delivery policy
+
+The Go and TypeScript clients use these timers. `docs/clients.md` has the summary.
+
+Each client keeps its own random order of the endpoints, with its `PreferredEndpoints` first: name the nearest gateways there. One that
+fails or is overdue goes last for 10 s. An overdue request stays open while the next endpoint is asked.
+
+| Overdue after the measured time for | At first | At least |
+|---|---|---|
+| A read, or the `100 Continue` of a submission | 300 ms | An eighth of the block interval, from 50 to 300 ms (`HedgeDelay`) |
+| A receipt | 1.5 intervals plus 300 ms | 1.5 intervals |
+| A page of history | 1 s | 300 ms |
+
+The measured time is the smoothed mean plus three mean deviations, and at least 1.25 times the mean.
+
+| Event | Reaction |
+|---|---|
+| A producer is unreachable, silent or gives a false answer | The next one is asked at once |
+| A producer refuses the transfer, or its receipt is overdue | The next one is asked at once the first time, and then one per backoff step |
+| Overload refuses a part of a batch | That part is resent after `retry_after_ms`, while the request waits for the rest |
+| Two producers have refused with `not_ready`, or the only one has | Later requests wait at their producers for the end of the stall (`stall=wait`) |
+| A producer holds a request, for up to 14 s in a stall | It gets no second one, and while two hold one nobody does, until blocks have passed the transfer by. Before `InclusionDelay` has elapsed, that lasts at most twice the receipt's delay plus 2 s |
+| No receipt after the longest of 1.5 s, one interval plus 500 ms, and the measured time (`InclusionDelay`) | Producers and hosts in turn are asked for the latest block, one per backoff step. A producer that is overloaded, or holds the request in a stall, is asked less often |
+| More verified blocks than the pipeline depth have passed the transfer by, or one whose timestamp is 150 ms after the submission | Three hosts are asked for an inclusion list, with a proof of funds if there is one |
+| By then the chain has fallen behind its interval by over one block plus 500 ms | The list waits as long as that excess, at most 20 s, so that a stalled chain can drain its backlog |
+| Every producer denies the account's read with a 4xx status other than 408 and 429 | The list is requested at once |
+
+A backoff step starts at 500 ms and doubles up to 4 s. Each wait is a random 0.5 to 1.5 steps, and an endpoint gets no request within its `Retry-After`, up to 10 s.
+
+`Client.Deliver` applies this policy to a transfer that the caller has signed, and stores no payment. `Client.Fork` makes a
+client with its own connections and endpoint order that shares the verified blocks, for load generators.

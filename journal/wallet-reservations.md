@@ -55,3 +55,28 @@ does not count its nonce as searched. TypeScript's `forgetPayment` is no substit
 
 **Wrong guess.** A queued TypeScript payment first waited for the abort of another call's delivery. That precedes the release of its records,
 so the loop never yielded to a timer. The property test hung on it.
+
+## The rules in detail
+
+`docs/clients.md` has the summary. A reservation appears in histories, and in `OnUpdate` with a key that starts with `GapKeyPrefix`. Its payments are signed together until a sixth of
+its lifetime, at least 20 blocks, is left. Those that remain are signed one at a time until it ends, and then get a new one. With `IsNewKey`, the Go client reads the history
+only for another device's active reservation, for at most 2.5 s, and the TypeScript wallet searches only the nonces after the last one that it knew at that call.
+
+| After a restart, a copy or a cancelled call | The sender |
+|---|---|
+| The same batch, also reordered or with more rows | Continues at once, with the bound keys first and in the order of their nonces |
+| A key outside the reservation | Takes the next nonce, which frees the key that had it |
+| A bound key behind nonces that no call requests | Fills up to 8 of those, or one for each waiting call, at `min_fee` each and as far as the waiting requests leave funds. Otherwise it waits, as for another device |
+
+With `IsOnlyDevice`:
+
+| Payments since the sender was idle | What confirms the nonce | Cost |
+|---|---|---|
+| One has `IsNewKey` | Its receipt | None |
+| 1 to 3, the waiting ones included | Nothing: each is signed when the one before it has closed | None |
+| 4 or more | A transfer of 1 to the account itself, with a random key that starts with `GapKeyPrefix` | One fee. If the waiting requests leave no funds for it, they are paid one at a time |
+
+In the TypeScript wallet:
+
+The search stores about 200 characters and the memo for each past payment, while 1,024 characters for each transfer of a page and 256 for each nonce that the storage lacks, at most 512 Ki, are free. It checks that by writing and removing a value of that size.
+The search stores a receipt only for a key that is being sent. `send` requests another's when the app repeats that key, until its timeout while a producer gives no answer, and `getPayment` has none before.

@@ -43,3 +43,14 @@ It also took a successor's genesis timestamp to follow the predecessor's last bl
 clocks that were ahead is a documented repair. Both clients now take the later of the two timestamps, which also corrects `ErrRangeOnPredecessor` there.
 
 **Tests.** `client/watch_start_test.go`, `TestFirstWatchThatEndsBeforeItHasTheGenesisOmitsNoPayment`, and the first watches in `statement.test.ts`.
+
+## The rules in detail
+
+A watch without any position stores the time of its call, or `StartTime`, which a restart keeps. `IsRetry` counts a failed `Open` as an attempt. `IgnoreStoredPosition` makes it such a watch, and stores nothing. The first matching row applies:
+
+| Case | First position |
+|---|---|
+| The account is empty | Its latest state |
+| The first attempt gets the account's state within 2 s of that time, and the endpoints serve the blocks stamped since then | The state before those blocks. A [wrong clock](../docs/guarantees.md#freshness) can add the payments of the last blocks before that time |
+| The endpoints prove that the account had no transfer between the genesis and that time | The genesis, so the payments of an outage are reported, and perhaps those of the last blocks before it |
+| Otherwise | None. The watch ends with `ErrLateStart`. `StartWatch` then starts at the latest block, and a statement has the earlier payments |
