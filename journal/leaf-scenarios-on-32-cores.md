@@ -58,3 +58,20 @@ One run each at f94fe849, which has the fix, with leaves:
 
 The last figure is the nearest to its limit. Alternating runs then gave 3,307, 3,387 and 3,340 ms at c6f1c7b, and **3,855, 3,471 and 4,029** at 9924df74, with up to 3% stolen.
 The cause of that rise was not traced. With exactly a quorum running, one fallback of 300 or 600 ms delays the block, which would fit.
+
+## Summary
+
+Single runs of `bucketchain-chaos run SCENARIO --pipeline-depth 2` on a 32-core AMD EPYC virtual machine. The last five scenarios add
+`--hosts 20 --leaf-hosts 200 --checkers 220 --buckets 6`.
+
+| Scenario | Figure | Measured, ms | Limit, ms |
+|---|---|---|---|
+| `faulty-mesh-hosts` | Receipt p99 | 1,552 | 3,000 |
+| `pinned-host` | Send to list | 1,891 | 3,000 |
+| | Invalid seal to the next final block | 1,886 | 3,000 |
+| `censor` | Send to list | 1,520 | 3,000 |
+| `invalid-bucket` | Invalid seal to the next final block | 444 | 3,000 |
+| `restart-all` | Restart to a new final block | 3,615 | 5,000 |
+| | Restart until all vote | 7,707 | 30,000 |
+| `stopped-stake` | Worst 10 s window with a third stopped | 1,124 | 2,500 |
+| `empty-disk` | Longest gap with exactly a quorum running, worst of four runs | 4,064 | 5,000 |

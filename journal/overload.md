@@ -230,3 +230,29 @@ Ten alternating runs on 32 quiet cores gave 1,434 to 2,397 before, with a median
 It costs nothing that three alternating runs show. At 40,000/s with 100 ms blocks, nothing was refused, and the receipt p99 was 1,370, 1,219 and 652 ms before and 1,468, 679 and 714 after.
 `fallback-storm` passed three times with each version on 32 cores, with a worst recovered p99 of 1,409 before and 1,350 after. With the new version on half of a busy machine it
 failed with 6,750; it uses 18 cores on average.
+
+## The scenarios' bounds and figures
+
+`overload` runs 8 producers and 10 hosts. For 8 s, two senders submit 100,000 nonces each, one of them behind a gap, while
+10,000 connections read a balance once a second. Then, for 30 s, the same happens while 100,000 senders submit once a second.
+
+| Expectation | Bound |
+|---|---|
+| Blocks on time | Mean interval at most 1.25 s, no gap above 3 s |
+| Goodput | At least 5,000 final transfers/s |
+| Other senders (the load) | First phase: 95% final within 5 s. Second phase: a final share of at least half of the flood's |
+| Explicit refusals | Every request gets a result or an error code within 10 s |
+| Memory | The mempool stays within its capacity, and a producer within 2,000 MB |
+
+`scripts/fault-scenarios` runs it alone, in about 55 s. One run of `bucketchain-chaos run overload`, with all 18 nodes and the clients on
+32 Intel Xeon cores:
+
+| Figure under the flood | Measured |
+|---|---|
+| Mean block interval | 1,050 ms |
+| Longest gap | 1,452 ms |
+| Goodput | 26,521 transfers/s |
+| Other senders' transfers that were final during it | 87% |
+
+`fee-flood` sends the same flood in requests of 50 transfers, while 20 wallets pay the [going fee](../docs/http-api.md#fees-and-order). Their
+receipt p99 must be within 4 s. One run on the same cores gave 1,925 ms.

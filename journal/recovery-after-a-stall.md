@@ -52,3 +52,25 @@ One of those runs limited it to 14 threads, which did not help. The scenario nee
 
 One of the tests of `inclusion_withdrawal_test.go` in `internal/checker` fails if
 any one condition of the rule is removed. `TestOnlyADisconnectWithdrawsAnInclusionRequest` in `httpserver` and `TestSlowReadOfTheStoreDelaysNoOtherCallOnTheSameBlock` in `client` fail without their fixes.
+
+## The scenarios' figures
+
+In `fallback-storm`, 5,000 [phones](../docs/bench.md#phones) a second pay through 4 producers and 10 one-core hosts, and half of the hosts are paused three times.
+Released phones follow the policy of version 0.1: they ask three hosts for a list after 1.5 s, whatever the chain does. They send no proof of funds and no status polls.
+In `gateway-outage`, the only gateway of a network with 50 ms blocks is down for 5 s, and its 500 phones a second ask for lists.
+
+The transfers that are sent from 8 to 13 s after each repair must have a receipt p99 within 250 ms of the healthy one. Two runs of
+`bucketchain-chaos run SCENARIO` on a shared 32-core AMD EPYC virtual machine:
+
+| Scenario | Phase | Receipt p99 of the first run, ms | Of the second, ms |
+|---|---|---|---|
+| `fallback-storm` | Healthy | 1,225 | 1,210 |
+| | After 10 s, released phones | 1,276 | 1,274 |
+| | After 30 s, released phones | 1,292 | 1,307 |
+| | After 30 s, current phones | 1,296 | 1,395 |
+| `gateway-outage` | Healthy | 85 | 76 |
+| | After 5 s | 82 | 77 |
+
+With a limit of 20,000 open files the generator suspends most waiting phones, and a host gets 600 to 1,500 list requests a second during a halt.
+A phone gives up after 15 s, so most of those that start during a 30 s halt get no receipt. The default rate needs nearly all 32 cores and can fail
+beside other work.

@@ -865,3 +865,29 @@ Each mutation was applied with `go test -overlay`, to 98e37e5 (before) and 0ef89
 - `-p=8` in f5acf17 changes no package list, assertion or timeout. The tests get less contention. The variable also hides any `GOFLAGS` of `go env -w` in that stage.
 
 Both findings are fixed: `TestConvertedStoreAboveItsRetentionDoesNotBecomeAnArchive` restores the coverage that 5b93338 lost, and `.ci/run` keeps the flags of `go env`.
+
+## Recovery times on one machine
+
+These networks kept every promise, on loopback of one shared 32-core AMD EPYC virtual machine.
+Recovery is the time from the end of a fault, including SIGKILL of every node, until two more blocks are final.
+
+| Mesh hosts | Leaves | Checkers | Chain | Censors | Seed | Requests | Longest recovery, ms |
+|---|---|---|---|---|---|---|---|
+| 10 | 0 | 400 | 1 s | No | 47311 | 111,135 | 2,349 |
+| 10 | 0 | 400 | 1 s | No | 47316 | 107,623 | 1,960 |
+| 10 | 0 | 400 | 100 ms | No | 47312 | 116,041 | 1,289 |
+| 10 | 0 | 400 | 100 ms | No | 47315 | 117,240 | 1,350 |
+| 10 | 0 | 400 | Version 1 | No | 47313 | 109,169 | 1,948 |
+| 10 | 0 | 400 | Version 1 | No | 47318 | 96,370 | 1,832 |
+| 8 | 22 | 120 | 1 s | Yes | 47314 | 159,217 | 2,828 |
+| 8 | 22 | 120 | 1 s | Yes | 47317 | 154,254 | 2,660 |
+
+Each row is one run of `scripts/release-promises SEED` with every kind of fault that its network allows. They ran four at a time on all cores, beside unit tests.
+
+With `CHAOS=1`, these runs keep every promise and void four heights each. Each had 4 of the cores, which it shared with builds and tests.
+
+| Chain | Seed | Requests | Longest recovery, ms |
+|---|---|---|---|
+| 1 s | 1 | 153,809 | 5,331 |
+| 1 s | 3 | 138,107 | 7,769 |
+| 100 ms | 4 | 179,831 | 4,192 |

@@ -171,3 +171,30 @@ Leaves are an option, because the planted bugs have seed budgets. 200 seeds at d
 | eb92d5f | 3,000 from 950,000 | None failed, nor did 30,000 from 900,000 without leaves |
 
 No seed found that a leaf could not pull a bucket while both of its producers were down: healing restarts every producer before progress is required.
+
+## 2,000 seeds with leaves
+
+`go test ./internal/testing/simulation -run 'TestSeeds$' -v -timeout 0 -leaves -pipeline-depth 2 -seeds 2000` simulates 5.4 hours, and no seed fails.
+The time from healing to the next final block has a median of 0.38 s, a p99 of 4.4 s and a maximum of 6.7 s.
+
+With `-leaves` a seed has 12 to 24 hosts of 1 to 7 checkers, and fewer than half of them have an address. A leaf has links only to its uplinks,
+and every node runs the production router. All the faults above apply, and the loss of one message type also matches it inside an envelope.
+
+Each dishonest mesh host and producer drops, delays, corrupts, replays or redirects 10%, 50% or all of the envelopes that it forwards.
+In half of the seeds the dishonest hosts are the first to get an address. In three of five, every active host drops or falsifies 5%, 30% or all of its buckets and aggregates until healing.
+
+| Uplink | After healing |
+|---|---|
+| A dishonest minority of producers, and dishonest hosts whose stake progress does not need | Stays dishonest. Only these corrupt envelopes, which gets them banned |
+| Colluding producers, the adversary, and the other dishonest hosts | Forwards honestly |
+
+One mesh host is honest. It is pinned whenever dishonest hosts stay dishonest, and in half of the other seeds. Real Ed25519 on envelopes makes a seed cost about 1 s of CPU.
+
+## Which faults a seed may combine
+
+At depth 2 the adversary also seals children before their parent is final, and names the certificate of a wrong block. Half of the other
+seeds stall a height, and crash a producer or remove its log once it signs for the child.
+
+Where progress is required, at most a third of producers is dishonest in ordering or loses a disk, and the hosts that stay
+silent or lose their record leave a pool quorum. A tenth of the seeds of the first two modes let every producer lose its disk,
+and check only safety. In those and in `equivocating`, any number of hosts may lose their record.

@@ -48,3 +48,21 @@ So the earlier failures were not only noise.
 | 1 s | Delayed | 1,445 | 1,354 | The timeout is at least a quarter of the interval, so 200 ms is not late. All phones together had 1,316 |
 
 A lower bound than a quarter would fix the second, but it also shortens the wait for every leader of a default chain. It was not tried.
+
+## The scenario's figures
+
+`slow-producer` runs 4 producers and 4 hosts with 400 ms blocks. Each of 500 phones a second starts at a random producer. From 7 s after the fault, the
+receipt p99 must be within 25% of that with a dead producer, also for the phones that start at the slow one. Their p99 is bounded by
+the p99.75 of all phones. Within 10 s of each repair, the producer must lead a block and admit transfers again.
+
+One stall of the machine delays a whole block, and so sets the p99 of a short run. Each figure is therefore the median of five windows of 3.5 s,
+with 1,750 receipts each. Receipt p99 in ms, from seven runs at once on 32 shared AMD EPYC cores:
+
+| `--block-interval` | Runs | Dead | Delayed | Delayed, own users | Stopped | Stopped, own users |
+|---|---|---|---|---|---|---|
+| 400ms | 5 | 462 to 474 | 453 to 478 | 461 to 491 | 474 to 484 | 497 to 505 |
+| 100ms | 1 | 154 | 155 | 161 | 185 | 197 (fails) |
+| 1s | 1 | 1,083 | 1,316 | 1,445 (fails) | 1,124 | 1,144 |
+
+In the first 7 s of the delay, the p99 is about 200 ms higher. With 100 ms blocks, a phone's 50 ms wait for a stopped producer exceeds the margin.
+With 1 s blocks, a producer is late only after 250 ms, so the delayed one keeps its turns and its users.
