@@ -109,3 +109,37 @@ Two other runs of the new build had a p99 of 2,310 and 2,617, against the limit 
 - A leaf whose clock was ahead cannot attach again after a restart until that time has passed. It uses the routed path meanwhile.
 - A restarted mesh host accepts leaves at once, and producers assign it none until it has recovered and voted, after about 2.5 s. With one mesh host and 500 ms blocks, 0 to 3 of 10 leaves then avoided it for a minute.
 - A mesh host's address still comes from the address book.
+
+## The rules in detail
+
+| Step | Rule |
+|---|---|
+| Attachment | The leaf asks its five unpinned mesh uplinks, and signs a numbered attachment to the first that has recovered and has capacity. That host reports it to the producers, which keep each leaf's latest |
+| Assignment | With each header, every producer tells an active host which leaves it accepts from it. So no two aggregates overlap. A host that is disconnected, 2 s late with its vote or has sent an invalid signature gets none |
+| Requests | Headers, backup requests and certificates reach the leaves through the active host, in an envelope that the producer has signed. The host also fetches and pushes their buckets |
+| Votes | The host verifies and adds up the votes, backup votes and void votes. It sends the sum once all expected ones are present, 30 ms after half of them, or 120 ms after the first, and later ones cumulatively |
+| Fallback | If no aggregate covers a leaf after twice the usual time, at least 300 ms, its first producer asks it directly, and its second after twice that. For a block that is still open, the second disregards aggregates that do not answer its request. The leaf then pulls its bucket and sends its vote to every producer. It also does so unasked after about 1 s |
+| Change | After three such blocks in a row, or one false bucket, the leaf attaches to another uplink. It avoids the failed one for a minute, and twice as long after each further failure |
+
+A leaf without an active host uses [routed messages](../docs/leaf-hosts.md#routing) throughout. That costs each producer one message for each vote.
+
+An active host can only lose or delay. It cannot forge a request, a leaf checks each bucket against the sealed header, and a producer verifies each aggregate for exactly the checkers that it names.
+
+| Metric | Node | Meaning |
+|---|---|---|
+| `bucketchain_checker_attached`, `bucketchain_checker_active_host_failures_total` | Leaf | Whether it has an active host, and how many have failed it |
+| `bucketchain_checker_attached_leaves` | Mesh host | Its leaves |
+| `bucketchain_producer_assigned_leaves`, `bucketchain_producer_leaf_fallbacks_total` | Producer | The leaves that vote through active hosts, and the direct requests to them |
+| `bucketchain_checker_survey_rounds_total`, `bucketchain_producer_survey_rounds_total` | Mesh host, producer | The recovery rounds that it has started |
+
+## The block path at full size
+
+The block path was simulated at full size, at 5,000 transfers/s. The figures are for one producer and block, and omit sockets, TLS, keepalives and BLS:
+
+| Hosts | Messages | CPU, ms | Slowest finality, ms |
+|---|---|---|---|
+| 1,000 with 20 checkers each | 2,643 | 46 | 118 |
+| 1,000 mesh hosts and 19,000 leaves | 4,001 | 76 | 139 |
+| The same, in the 4 s after 30% of the mesh hosts start to drop or corrupt | 12,801 | 662 | 249 |
+
+That is `go test ./internal/testing/simulation -run TestLeavesCostProducersLittle -v -timeout 0 -scale-checkers 20000 -scale-rate 5000 -scale-cpu` with `GOMAXPROCS=1`. A delay stands in for each host's verification.

@@ -192,3 +192,30 @@ Each of these changes was applied on its own, to see whether the tests of `inter
   as any double seal can.
 - If 30% of stake votes but never answers, a host with more than 3.3% of stake cannot finish step 1. With a record it
   rejoins after about 4 s, or as soon as finality needs it. Without one it [signs only lists](bugs/withheld-recovery-answers.md).
+
+## The survey in detail
+
+Each second of Unix time has one coordinator from each of three **tiers**. Every node computes them from the members and their addresses.
+
+| Tier | Coordinator of a second | Asked from the host's | Seconds ahead |
+|---|---|---|---|
+| Producers | Round-robin | 1st request | 1 |
+| Pinned hosts | Round-robin | 3rd request | 2 |
+| Other mesh hosts | Rendezvous hashing of the second | 5th request | 3 |
+
+1. While it needs answers, the host sends its nonce once a second, to the coordinators of the coming seconds as in the table.
+2. A coordinator with pending nonces, at most one for each host, starts one round in its next second. It sends every host that second, the Merkle
+   root of their nonce hashes, and the **shared lists**: up to 216 open certified lists that answers of earlier rounds named.
+   A host that got a pool quorum of hosts that are not recovering starts no round at that coordinator for 8 s, doubling to 64 s, unless one of the last 7 blocks was overdue.
+3. Each host signs `survey` over the root and its **claims**: whether it is recovering or has just trusted its record, whether it has any last number, its signed
+   and decided heights, the sealed headers that it knows above the latter, and the shared lists followed by its other confirmed lists.
+   It answers each coordinator of a second once, if that second is within 65 s of its clock. All other queries of producers and mesh hosts share
+   one budget of 3 a second, which serves nodes whose clocks or address books differ.
+4. With [sums](../docs/leaf-hosts.md#sums) from the mesh hosts, the coordinator aggregates the valid signatures of equal claims into a **group**. At 0.3, 0.9 and 5 s after the round's start, it sends each
+   requester the groups of the new answers, the requester's Merkle path, and the certificates that the requester lacks. A result holds at
+   most 16 groups and 64 KiB of claims, sampled in proportion to stake.
+5. The requester computes the root from its own nonce and the path. It accepts the result if the groups are disjoint and every aggregate is valid.
+   It verifies at most 3 results of a coordinator for each request to it.
+
+So honest coordinators together start at most 3 rounds a second, however many hosts ask. A host signs at most 6 answers a second on average, and no coordinator can use
+another's second.

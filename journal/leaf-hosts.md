@@ -57,3 +57,54 @@ few thousand hosts, before blocks do. These are computed figures.
 
 Measured with 1,000 leaves on 32 cores: envelope signatures are 38% of the CPU profile of a producer and of a mesh host while the network starts. With a genesis of
 20,000 hosts, an offline leaf used 5.7% of a core, three quarters of it shuffling all hosts to find a connected one. It now samples its uplinks.
+
+## Paths and seeds in detail
+
+| Message | Paths | If they fail |
+|---|---|---|
+| Bucket data, without an active host | One, through mesh hosts. A producer uploads it once for a group of leaves | The leaf pulls it from its two producers, and then from the others |
+| Other messages to or from a producer, and votes without an active host | A producer's and a mesh host's, chosen at random | Producers repeat the request. A repetition after 250 ms or more also takes the pinned host's path |
+| Inclusion lists and other messages between hosts | The pinned host's, two other mesh hosts' and a producer's. Receipts take the pinned host's and one other | The sender repeats it |
+| Fraud proofs and evidence | Every uplink offers them to its leaves | |
+
+A mesh host that has a producer's message for a leaf, and no link to that leaf, passes it to another uplink and to the leaf's pinned host.
+
+Without `pinned` in the address book, the hosts form four classes by their genesis position or bond ID, and the genesis hash selects one mesh host of each as pinned. An announced one qualifies only if no listed one is left.
+
+A congested link is divided equally among the origins of its envelopes. A node that restarts with an earlier clock learns from its recipients where its sequence numbers continue.
+
+A new mesh host changes at most one uplink of a leaf, or two in a very small mesh. An uplink that leaves the pool is replaced two epochs later, with a producer if no mesh host is left.
+
+| Case | Result |
+|---|---|
+| A seed sends no response header for the genesis within 1 s | The leaf asks the next one too |
+| The seeds differ | Each node gets the entry of the most seeds, with a warning. A tie goes to the stored book, and then to the earliest seed |
+| A seed does not answer, or its book is invalid | It counts as a vote for the stored book. So remove the URLs of retired seeds |
+| No seed answers | The leaf keeps the stored book. Without one, it retries |
+| A book has an address for the leaf itself | It is invalid, so no seed can make a leaf open a port |
+
+## A leaf's resources
+
+A leaf with one checker and 8 connections, at 1 s blocks and buckets of 50 transfers. The figures are the worse of two runs on 16 shared cores of an AMD EPYC:
+
+| Quantity | Mean | Maximum |
+|---|---|---|
+| CPU, % of a core | 2.1 | 2.6 |
+| Proportional set size, MB | 17 | 18 |
+| Resident set size, MB | 47 | 49 |
+| Received, Mbit/s | 0.21 | 0.28 |
+| Sent, Mbit/s | 0.01 | 0.02 |
+
+```console
+$ bucketchain devnet --dir devnet --hosts 20 --leaf-hosts 380 --checkers 400 --buckets 2 &
+$ bucketchain bench --dir devnet --rate 100 --duration 40s
+```
+
+They cover every tenth leaf. CPU and traffic (TCP payload) are the increases of its `/metrics` counters over 28 s of load, and memory is from `/proc/PID/smaps_rollup` at the end.
+An active host with 19 leaves used 5% of a core and sent 4 Mbit/s.
+
+Memory is higher in three cases:
+
+- The caches fill over time. After 2,000 such blocks (4 leaves, `--block-interval 50ms`), the proportional set size is 45 MB.
+- The leaves of a devnet share the binary's 28 MB of pages. A leaf alone on its machine uses its resident set size, which is 72 MB after those 2,000 blocks.
+- A leaf holds every member's keys. With a genesis of 20,000 hosts, it has 49 MB of private memory before its first block.

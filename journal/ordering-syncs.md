@@ -45,3 +45,10 @@ The gain is about one sync, 2 to 3 ms across regions, and within the noise at th
 
 **What stands in the way.** The median producer has validated at 26 ms, of which 6 are the build and about 10 the hop. Its seal follows 33 later, of which about 20 are propagation. The machine was 85% busy, so the rest is probably waiting for a core; that was not measured.
 A block also cannot start before its grandparent is final, so the time between blocks is at least half of the 119 ms to a certificate. A faster seal alone no longer shortens it.
+
+## The rules in detail
+
+A producer logs each message before it sends it, but for the proposal and the prevote of round 0. For those it logs a **reservation** when the block is due: a nil precommit,
+which it sends only after a restart that finds no other. The log keeps every instance of a height until that height's certificate or void certificate is synced. For as long, a **body file**
+beside the log holds each block that the producer may have voted for, so that a lock or a decision does not outlive its block when the block store is lost.
+A producer keeps two seal shares of each other producer and instance, and resends a seal to each producer that lacks it.

@@ -95,3 +95,12 @@ At 2% of a core each, 1,500 leaves alone need 30 cores, and 1,000 need 20. Wheth
 - Each producer still holds a quarter of the leaves' connections. Its cost beside 1,000 hosts was not measured on real processes.
 - Buckets go to the relays before the seal only in a pool without leaves. A relay would have to know each mesh host's assigned leaves.
 - Each of four default pinned hosts has a quarter of the leaves. A leaf dials again within 0.5 s however slow the last handshake was, which can keep an overloaded uplink overloaded.
+
+## The rules in detail
+
+| Step | Rule |
+|---|---|
+| Request | Each round names an uplink position: an unpinned one, then the pinned one, and so on in turn. Each leaf sends its signature to that uplink |
+| Sum | The uplink verifies and adds up the signatures that the collector lacks |
+| Check | The collector accepts only an uplink's own leaves, and verifies each sum. A later round's sum replaces one that it overlaps |
+| Fallback | A repetition for at most 512 leaves, every sixth round, and a repeated survey take the hosts' own [routed](../docs/leaf-hosts.md#routing) answers |

@@ -110,3 +110,16 @@ The gain is in the tail under faults. The receipt p99 with the slow producer sti
 - **A missing sample counts as zero.** The first two leaders after a start were the whole window, and kept the initial timeout for their terms. Until eight samples exist, the probes and the own validation time now set it.
   No round fails at a start on global links (`TestNoRoundFailsOnGlobalLinks`).
 - **Not built: proposing a late block again in round 1.** A faulty leader could send its block only to the next one, whose round would then fail too, unless it resends the whole body. And a body that arrives after its round is not validated, so few would qualify.
+
+## The rules in detail
+
+f is the count of producers that may be faulty.
+
+| Subject | Rule |
+|---|---|
+| Delay | The time until a producer has returned a heartbeat's nonce and reached its height, at about the 94th percentile of the last 2.5 s |
+| Leader timeout | At least 50 ms, four times the median proposal delay, and four times the own time to validate the last block, up to `propose_timeout_ms`. Large blocks get more |
+| Late | The delay exceeds that of the fastest quorum by one leader timeout. A producer prevotes nil at once if the leader is silent, and after round 0 also if it is late |
+| Nominee of a turn | The first producer from the owner on that at most 2f report as late. A voter accepts it if over f report each one before it |
+| Nominee of another height | The producer with the shortest reported delay, without the f longest reports, among those whose index equals the term modulo f + 1 |
+| A failed round | Its leader is nominated only for turns until it has proposed again. After round 0, so is its nominator |

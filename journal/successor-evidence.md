@@ -18,3 +18,14 @@ The argument uses the recorded vote and not the distance to the final number, so
 One case has no proof: a chain that halts for good after over a third of the stake voted on n + 1, as when producers withhold one
 bucket. Hosts cannot tell that from a withheld certificate. Operators then compare the starting block with their own data, and each statement
 carries its host's latest certificate, so one honest witness of n + 1 refutes the successor.
+
+## How the last number survives
+
+| Rule | Covers |
+|---|---|
+| The host also stores it in `NAME.CHAIN_ID.last-number.json` beside its keys, and applies that at every start | A lost or damaged record, and another data directory |
+| Its direct recovery queries and answers carry the number, signed as `limit`. A peer verifies and syncs it before it answers, and returns it in every later answer to that host. The host is not ready until a pool quorum has returned it, and routes those queries if need be. A host without a record counts no survey answer whose sender has any last number, and queries that sender instead | A lost machine with keys from an older backup, once the host was ready after the statement |
+| The query of a host without a record names the hosts whose numbers it has. A direct answer carries up to 16 of its sender's copies, the missing ones first, and counts only once none is missing and all are verified | The replacement of the peers' disks, one after another |
+| Every recovery answer names its sender's last number. A host without a record counts no answer with a lower one than its own | The loss of every copy, once a pool quorum has signed |
+
+The second and third rule have two limits. A peer that loses its record before the host is ready still counts as having the copy. With over 16 statements, a peer may restore the higher copy of a number that was lowered.

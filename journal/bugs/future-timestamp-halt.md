@@ -66,3 +66,27 @@ round trip to a pool quorum. A producer whose clock is ahead queries the hosts t
 `clock_test.go` in `internal/producer`, and `TestTimestampRule` and `TestTimestampRuleDuringAShortStep` in the model, with six mutations. The simulation moves producers' clocks an hour ahead, with and without a restart,
 while dishonest hosts answer with extreme times. Three planted bugs remove the leader's rule, the prevote's rule and the 30 s.
 [lost-decided-body.md](lost-decided-body.md#tests) has the seeds. The rule for heartbeats passed 10,000 more from 5,000,000, over the three depths. The independent test passes, also with every node's clock stepped.
+
+## The rules in detail
+
+Hosts refuse a timestamp that is too far ahead, and no other header may take a sealed height. So a producer does not rely on its own clock alone.
+With T for half of `max_clock_drift_ms`, and at least 1 s, its **reference time** is the latest of:
+
+- the latest final timestamp, plus the monotonic time since the producer learned it. An older final timestamp does not lower this value;
+- the latest time that the clocks of a pool quorum have reached, by their answers of the last 10 s to a **clock query**, plus the monotonic time since each.
+  The limits below add T to this value. It is ignored for 30 s after the own clock has stepped forward by over T, because the hosts may share its time source;
+- the latest time that more other producers than can be faulty have reached by the first two values, as their heartbeats report.
+
+| Case | Rule |
+|---|---|
+| The leader's clock is at most T ahead of the reference time | It proposes its own time |
+| It is further ahead | It queries the hosts, and proposes the reference time once a pool quorum has answered |
+| It is further ahead, within 30 s of such a step | It proposes the reference time at once |
+| It lacks those answers after every producer has led a round | It proposes the parent's timestamp plus 1 |
+| A prevote | The timestamp is at most half of `max_clock_drift_ms` ahead of the own clock, and at most 2 T ahead of the reference time |
+
+A timestamp is at least the parent's plus 1. That value is always acceptable, as is one with a prevote quorum.
+
+These rules only choose a timestamp and withhold prevotes, so they cannot cause a second seal or certificate. Every pool quorum has an honest host, so dishonest
+answers cannot raise the reference time above an honest clock, and the third value is at most an honest producer's. They cannot lower it below the first value, and the honest hosts alone are a pool quorum.
+While blocks become final and clocks agree, no query is sent.
