@@ -266,3 +266,46 @@ Two questions need separate machines, and 88 core-hours were left for both, wher
 1. Do 8-core producers carry 200,000/s after the cheaper intake, and was the loss at 120,000/s with 100 ms blocks the backlog bound? On one machine they share 32 cores with everything else.
    `tenth-pool.json` keeps the producers, gateways, generators and 100 buckets of the full size, and each host's 20 checkers and so its load. It has 100 hosts, so committees have 20 members, and it says nothing about the relay's last hop or the votes of 992 hosts.
 2. Do lists, restarts and votes work with 4,000 separate processes (`leaves-4000.json`)? 1,500 saturate one machine.
+
+### Throughput
+
+Commit 72472aad, protocol version 3, `lan`, in batches, unaudited. One run each of 13 to 18 s, in this order on two new networks. No answer was wrong. The limit is counted as above.
+
+| | 1 s, 150,000/s (first load) | 1 s, 200,000/s | 1 s, 170,000/s | 100 ms, 90,000/s (first load) | 100 ms, 120,000/s |
+|---|---|---|---|---|---|
+| Receipt p50 / p99 | 6,136; 31% refused or none in 8 s | 3,191; 3.3% | 1,614 / 2,224 | 728 / 4,071 | 521 / 1,171 |
+| Limit of the p99 | About 1,600 | 1,800 | 1,680 | 140 | 150 |
+| Median block; time between blocks | 129,712; 1,001 | 177,226; 1,000 | 169,635; 1,000 | 12,973; 166 | 18,057; 177 |
+| **Half / 90% / last machine** | | | | | |
+| The leader has built | 278 | 202 | 191 | 50 | 48 |
+| Producers have validated | 525 / 1,195 / 1,195 | 397 / 859 / 859 | 256 / 357 / 357 | 80 / 121 / 121 | 72 / 141 / 141 |
+| Hosts have the header | 722 / 732 / 775 | 597 / 617 / 651 | 294 / 300 / 343 | 121 / 148 / 209 | 113 / 143 / 210 |
+| Hosts have their buckets | 1,165 / 1,387 / 1,577 | 1,082 / 1,274 / 1,466 | 695 / 816 / 1,117 | 200 / 238 / 315 | 234 / 286 / 370 |
+| Hosts have voted | 1,279 / 1,488 / 1,763 | 1,265 / 1,507 / 1,686 | 824 / 1,020 / 1,280 | 225 / 260 / 385 | 267 / 328 / 390 |
+| Producers have the certificate | 1,440 / 1,518 / 1,518 | 1,391 / 1,494 / 1,494 | 963 / 966 / 966 | 273 / 306 / 306 | 311 / 331 / 331 |
+| The first 90% of the hosts, header to vote; its CPU time | 586; 251 | 515; 251 | 517; 257 | 94; 41 | 141; 62 |
+| A producer's cores; in the kernel; resident MB | 3.0; 1.3; 3,668 | 3.5; 0.8; 5,193 | 2.8; 0.4; 4,262 | 2.8; 0.8; 2,010 | 2.8; 0.5; 1,953 |
+| Producers' machines, % user / kernel / stolen / idle | 22 / 23 / 17 / 38 | 33 / 19 / 12 / 36 | 30 / 14 / 4 / 52 | 25 / 19 / 19 / 37 | 28 / 15 / 13 / 42 |
+
+**A load fails while the heap grows, and a higher one passes afterwards.** 150,000/s lost 31% as the first load, and 170,000/s then had a p99 of 2.2 s with less CPU time. An earlier visit (15e53b97) agrees:
+200,000/s as the first load lost 42%, and 112,000/s after it had a p99 of 2.3 s; 96,000/s as the first load of 100 ms blocks had 4.9 s, and 60,000/s after it 648 ms.
+
+The likely cause is memory that the virtual machine has never touched. On a machine of the same kind, a first touch cost 2.1 to 3.0 s of CPU time for each GB of huge pages, which were new to the guest, against 0.5 to 0.6 s for recycled small pages.
+A producer grows by 3 to 4 GB within seconds, in the threads that build and validate. Kernel time and stolen time are highest in exactly those runs. That is a correlation: no run touched the memory beforehand.
+The earlier 67% at 120,000/s was a second load that doubled the first, so it may have the same cause.
+
+Once a block is late the backlog grows, the heap grows with it, and producers fetch again (87,000 to 118,000 transfers each, against none at 170,000/s). So the next steps are to keep the peak's heap resident from the start, and to allocate less than 6 KB for a transfer.
+On a warm network the largest phase is the relay, 400 ms for 170,000 transfers, and the last tenth of the hosts take 270 ms longer to receive and verify.
+
+### Phones with 1 s blocks
+
+The same commit on `regional` links, with five hosts on 2 cores. At 5,000/s the p99 was 1,280 to 1,311 ms in the four central sites, and finality's 297. At 20,000/s it was 2,007 to 2,101, and finality's 934, with the hosts' machines half busy and 18% of the producers' time stolen.
+The remote site's generator fell up to 0.5 and 4.2 s behind its schedule, so its figures (2,331 ms; 35% late) measure the generator. These runs and the one at 170,000/s give the sizing table.
+
+### 4,000 separate hosts
+
+Commit f81a41b8, `regional`, 160 processes on each machine of 8 cores. **The first start collapsed**: number 3 was final after 60 s, 6 after 95 s, and the network was ready after about 160 s, so no load ran.
+The simulation had started 20,000 hosts in 0.4 s. It gives each host a core, so nothing there is slow enough for a retry.
+
+The hosts' machines had a load average of 300, and lost 4 to 28% to the hypervisor and a core to the tunnel. A leaf used 4.2 s of CPU time, and in one profile 79% of it verified survey results.
+For 28 blocks it sent 2,650 signed envelopes and 647 requests for a certificate. Timers with fixed periods multiplied the work of whoever was slow.
