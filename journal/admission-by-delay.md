@@ -101,3 +101,27 @@ Three runs of each on a quiet machine of 32 AMD EPYC cores without AVX-512, at 2
 | Chains of five dependent transfers: p99, ms | 4,973 each time | 1,069, 1,061, 1,065 |
 
 Finality under overload doubled, because the same load goes into fewer and larger blocks.
+
+## The limits in detail
+
+The **capacity** is the count of transfers that the slowest of ordering, certification and commit handles in one period, and a block holds at most that many.
+Producers measure it on loaded blocks. It is at least 10,000, and 80,000 a second after a minute without such a block. One slow block does not take it below the rate of the block before. While verification lags, a block holds only what the last one proved.
+While a backlog stands, its limit also follows the rate at which the last four blocks became final.
+Admission compares the 4 leading bits of fees, so outbidding a fee above 15 takes up to 12.5% more.
+
+| Limit | Value | Code | `cause` |
+|---|---|---|---|
+| Backlog: pending transfers that can execute and pay at least as much | `pipeline_depth` + 1 such blocks, or what that rate gives in as many periods | `overloaded` | `backlog` |
+| Reserve beyond that for requests of up to 64 transfers | A sixteenth of it on each producer | `overloaded` | `backlog` |
+| All pending transfers | `mempool_transfers` in `[producer]`: by default three full blocks | `overloaded` | `backlog` |
+| Transfers that wait for an earlier nonce | A sixteenth of the backlog limit, at least 4,096, and up to 8,192 nonces ahead | `overloaded` | `nonce_gap` |
+| Transfers that wait for an account or the funds for their fee | With those, a third of `mempool_transfers` | `overloaded`, `unknown_sender` | `unfunded` |
+| One sender | Twice the remaining space | `sender_limit` | `sender_share` |
+| Transfers that wait for verification; beyond it a request is refused unparsed | `max_queued_transfers` | `overloaded` | `queue` |
+| Resubmitted transfers whose nonce is used, in a block that is no longer in memory | A quarter of a core for lookups, after a burst of 2 s | `overloaded` | `queue` |
+
+While the backlog is over 31/32 full, no new transfer may wait. Resend after `retry_after_ms`, in nonce order from `expected_nonce`. A transfer that closes a nonce gap is exempt from the backlog limit.
+
+Cheaper transfers that can execute count against no limit: at 21/16 of `mempool_transfers`, new transfers evict the cheapest. A waiting transfer is evicted after 60 blocks and 60 s, or after 3 blocks and
+30 s while over a quarter of the space for such transfers is in use. A request that waited for an evicted transfer at a producer ends with the status `refused` and the cause `dropped`.
+The metrics `bucketchain_producer_backlog_limit_transfers` and `bucketchain_mempool_evicted_transfers_total` show the limit and the evictions.

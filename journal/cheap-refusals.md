@@ -85,3 +85,39 @@ In every run of the script, the p99 was at most 1.11 s from 3 s after the load's
 - **One core after a stall.** The retries of late phones make new ones late. Starting new payments before `stall=wait` and polls gave a p99 of 1.3, 5.4 and 15 s against 2.0, 3.6 and 13.9 s on a machine with a load average of 70 to 190. It was not kept, and needs a quiet machine.
 - **The first flood on a slow network.** Producers admit up to 240,000 before any block has bounded the capacity, which is over 10 s of work for 4 cores. That probably causes the admitted p99 of 5 to 16 s.
 - **Refused phones ask hosts for lists**, as censored ones must. Each of 2 hosts then used 2 to 3 cores and gave few receipts.
+
+## The limits of the HTTP server in detail
+
+| Limit | Value | Setting |
+|---|---|---|
+| Listening address | Loopback | `address` |
+| HTTPS | Off | `tls_certificate_file`, `tls_key_file`; read at start |
+| Addresses that may connect | All | `allowed_clients` |
+| Origins allowed by CORS | None | `cors_origins`, such as `"https://wallet.example"`; `"*"` allows all |
+| Time to send a request | 5 s from its first byte, and 1 s more for each KiB of a body that keeps arriving | `read_timeout_ms` |
+| Connections, and requests in progress | 32,768 | `max_connections`. At most 7/8 of the limit on open files, less about 100, 2 for each node or upstream, and on a gateway up to 656 more |
+| Waiting requests | 24,576; a batch counts once per 32 transfers | `max_waiters` |
+| Waiting [subscriptions](../docs/http-api.md#subscriptions) | 15/16 of the connections | |
+| Event streams | 1,024 | `max_event_streams` |
+| Transfers waiting for signature verification | 16,384 | `max_queued_transfers` |
+| Cores for look-ups; half as many for verification, or up to 2 if that is more; half as many for blocks, votes and pages, or all on a gateway | Half of the cores; all on a gateway | `worker_count` |
+| Wait for one of those cores | 1 s | |
+| Headers | 8 KiB, plus up to 4 KiB of read buffer | |
+| Body | 1 MiB of transfers, 512 KiB for an inclusion request, 9 MiB for a fraud proof | |
+| Memory for all bodies above 16 KiB | 64 MiB of requests, 48 MiB of fraud proofs, 256 MiB of responses | |
+| Verification of submitted fraud proofs | One at a time, a fifth of a core | |
+| Time to read a response, including any wait | 60 s; 30 s for each event | |
+| Idle or unused connection | 2 min; 1 s if a new connection needs its slot, or at once if over half of the slots are idle, except for 8 that have read `/metrics` | |
+
+A node answers its waiting requests before it starts new ones. While its cores are busy, new connections and transfers wait, and those that cannot start within 750 ms
+are refused unparsed, with `overloaded` and the cause `queue`. The retry time is the overload's duration so far, from 2 to 10 s. `bucketchain_http_refused_connections_total` counts the connections. `/healthz`, `/readyz`, `/metrics` and `/v1/status` are served instead.
+With any `cors_origins`, every origin can read the refusal of a connection. Over HTTPS the connection is only closed.
+
+`go test ./internal/serving/httpserver -run xxx -bench Submit -cpu 16` saturates 4 verification workers from 256 loopback clients, with real
+signature checks and no mempool. On a shared 32-core machine that also ran the clients:
+
+| Transfers per request | Accepted per second | Refused per second |
+|---|---|---|
+| 1 | 31,000 to 38,000 | 0 |
+| 50 | 161,000 | 0 |
+| 1,000 | 116,000 | 1,680,000 |

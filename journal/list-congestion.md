@@ -59,3 +59,10 @@ With all changes and with [active hosts](active-hosts.md), the default size took
 [Later runs](leaf-scenarios-on-32-cores.md) had 32 cores.
 
 In the traced run at the default size, all 14 proposals were confirmed, and the slowest was certified in 1,282 ms. It still misses the limit on half of its cores.
+
+## A busy host's rules
+
+A host drops a transfer without a list 2 minutes after the last request for it. A busy host drops a transfer for which no request has waited or asked in 2 to 3 s, and the next `POST` starts it again. It does so only
+while it has more such transfers than its share of the open authors' lists, and at least 9, counting those with and without a proof of funds apart.
+With that many pending, it also waits 3.5 s before it lists a transfer that it has just verified in a block.
+Once as many clients have disconnected from waiting `POST` requests, less than 3 s apart, it waits 1 s before it lists a new transfer of that kind, and drops one whose only request disconnects.

@@ -47,3 +47,26 @@ Three alternating runs of 8 s on that chain, in ms:
 
 At 50,000/s against one producer, offering and verifying took 1.4 cores: 28 µs a transfer, of which JSON decoding is 13. That predicts 2.8
 cores for 100,000/s. The generator offered 100,000/s from 8 cores with a send lag p50 of 1 ms, but the producer, which shared them, collapsed.
+
+## The retry rules in detail
+
+| Requests go to another producer when theirs | After |
+|---|---|
+| Refuses connections or is not ready | At once |
+| Leaves a status poll unanswered | The [Go client's](../docs/go-client.md) answer delay, measured on the polls |
+| Stays behind the latest verified block | 4 answer delays |
+| Gives no receipt | The Go client's receipt delay, a block interval and an answer delay; doubled at each retry, up to 10 s |
+
+A request learns its refusals at once, and then waits for its other transfers. A transfer that is refused as `overloaded` or `sender_limit`, and cannot be pending, joins one of
+16 queues, by its sender. Each queue resends in nonce order, one admission at a time. Senders whose next transfer is past half of `--timeout` (30 s) go last. When most of a request
+is refused, the queue pauses for `retry_after_ms` and changes the producer.
+
+A transfer is still resent after its timeout if its sender has a later one, which waits for its nonce. It stays counted as refused or timed out.
+
+In a halt, the phones would need more than one machine has. The generator then suspends some, so that new transfers still leave on time.
+A suspended phone starts its policy again after 2 to 6 s if there is room. `suspension_count` counts this; add generators to lower it.
+
+| Limit | Value | Suspended phone |
+|---|---|---|
+| Connections, and running phones | 7/8 of the limit on open files, at most 28,000 | One that overload has refused, or else the oldest |
+| Requests other than a transfer's first | `--max-retry-rate`, 10,000/s | The one that exceeds it |

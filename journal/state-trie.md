@@ -134,3 +134,26 @@ receiver that makes no progress must fetch a manifest from another peer.
 Loading 3 million accounts takes 0.4 to 1.4 s on 8 cores, and building from an unsorted list 0.8 to 1.6 s (17 s for 30
 million, one run). The likely cause of the spread is the first touch of fresh memory, 0.45 GB/s here, which happens under the
 builder's mutex.
+
+## Benchmarks
+
+Measured before 16-lane hashing, and so as on a processor without AVX-512, on a shared 32-vCPU AMD EPYC virtual machine with SHA-NI, with 100 buckets and Zipf-distributed accounts. Ranges
+cover three runs.
+
+```sh
+GOMAXPROCS=8 go test ./internal/ledger/state -run '^$' -bench . -benchtime 40x -accounts 3000000
+```
+
+| Operation | Cores | 3 million accounts | 30 million accounts |
+|---|---|---|---|
+| Execute 100 transfers | 8 | 1.7 to 1.8 ms | |
+| Execute 500 transfers | 8 | 3.4 to 3.8 ms | |
+| Execute 5,000 transfers | 8 | 12.6 to 13.4 ms | 14 to 15 ms |
+| Execute 50,000 transfers | 8 | 63 to 78 ms | 78 to 84 ms |
+| Execute 5,000 / 50,000 transfers | 1 | 50 to 53 ms / 411 to 458 ms | |
+| Commit 5,000 / 50,000 transfers | 8 | 0.7 to 0.8 ms / 2.3 to 2.9 ms | 1.1 to 1.5 ms / 3.4 to 4.3 ms |
+| Payload of 50 / 500 transfers | | 44 KB / 316 KB | |
+| Verify the multiproof of 50 / 500 transfers and compute the next root | 1 | 0.36 ms / 2.8 ms | |
+| Load a snapshot file | 8 | 0.4 to 1.4 s | 3.0 s (one run) |
+| Replay 100 blocks of 5,000 transfers | 8 | 0.4 s | |
+| Peak resident memory of the state alone, with blocks of 50,000 transfers | 8 | 0.9 GB | 4.0 GB |
