@@ -72,20 +72,10 @@ Merkle paths, account proofs, fraud proofs and seals outside certificates stay i
 No Android NDK, Xcode, phone or React Native. `gobind` generated Java and Objective-C for all methods, which nothing compiled. The C archive passes its test for linux/arm64 under QEMU.
 A Go runtime failure that is no panic, such as running out of memory, still ends the app.
 
-## First certificates, and batches
+## Hermes, and batches
 
-Measured as the table in `docs/phone-client.md`, with `--hermes PATH --receipts 5` for the `hermes` binary of the npm package `hermes-engine-cli`.
-
-| Operation, in ms | Native verifier, `--jitless` | Native verifier | blst | mcl | noble | noble in Hermes |
-|---|---|---|---|---|---|---|
-| Verify a receipt with its certificate, median | 15 to 21 | 6 to 9 | 10 to 11 | 33 to 39 | 102 to 118 | 1,600 to 1,700 |
-| The first one in a process | 29 to 33 | 41 to 49 | 68 to 96 | 115 to 124 | 310 to 328 | 2,400 to 2,900 |
-| With 30% of stake silent, median | 25 to 30 | 17 to 18 | 41 to 44 | 91 to 115 | 183 to 235 | 3,800 to 4,100 |
-| The first one in a process | 36 to 43 | 46 to 61 | 157 to 165 | 324 to 362 | 590 to 612 | 5,400 to 5,700 |
-
-These chains have no epochs. Stored epochs that each replace 1% of the checkers slow the native verifier's start from the cache, with `--jitless`: to 87 to 115 ms with 30,
-and to about 500 ms with 365. The first certificate then takes 50 to 100 ms.
+The Hermes figures of `docs/phone-client.md` use `--hermes PATH --receipts 5` with the `hermes` binary of the npm package `hermes-engine-cli`, which cannot load a native library.
+With stored epochs, the native verifier's first certificate takes 50 to 100 ms.
 
 A batch of 10,000 payments takes 35 to 36 s on two busy cores, against the devnet of the package's tests, with `MemoryStorage`
 (`npm run benchmark:batch -- PRODUCER_URL 10000`, two runs).
-
