@@ -54,6 +54,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Partial sums for lists, approvals and surveys](partial-sums.md)
 - [Address gossip](address-gossip.md)
 - [Leaf hosts](leaf-hosts.md)
+- [A start with slow leaves](cold-start.md)
 - [One working uplink did not suffice](single-uplink.md)
 
 ## Lists, fraud proofs and recovery

@@ -6,7 +6,7 @@
 
 | Work in those 160 s | Cause |
 |---|---|
-| Survey results took 63 to 79% of two leaves' CPU profiles | Every host asked up to three coordinators each second, and verified every group of every result, also those that repeated its answers |
+| Survey results took 63% of a leaf's CPU profile | Every host asked up to three coordinators each second, and verified every group of every result, also those that repeated its answers |
 | 650 `FinalRequest`s from a leaf, 223,000 to a producer | A poll of two nodes every 300 ms. At depth 2 also three nodes every 100 ms, for the parent of an open block |
 | 3,500 envelopes to a leaf, 2,650 from it, 1.8 million to a producer | By the code, mostly vote repetitions: each of 8 producers asked each missing leaf every second, on three paths, and each request made the leaf send its vote again. The counters do not show what envelopes hold |
 | 2,200 `RecoveryQuery` messages from a mesh host | One a second to each connected host that was still recovering |
@@ -59,6 +59,6 @@ Only leaves are slow there, so it understates what fewer messages save a produce
 
 ## Limits
 
-- With 2,000 leaves or more, a request that was lost during a long halt can wait 8 s, and a host asks the pinned coordinators only after 4 to 12 s, and the others after 12 to 20 s.
-- A slow leaf blames its active host for its own delay, and detaches. Leaves at 100 to 300 times their CPU time sent each producer five such reports on average in 38 s.
+- With 2,000 leaves or more, a request that was lost during a long halt can wait 8 s, and a host asks the pinned coordinators only after about 6 s, and the others after about 14 s.
+- A slow leaf blames its active host for its own delay, and detaches. With 190 leaves at 100 to 300 times their CPU time, a producer got 1,000 attachment reports in 38 s.
 - A survey still loses the answers that take over 5 s.

@@ -155,7 +155,7 @@ These are computed, not measured.
 |---|---|
 | Each host | 1 query, 1 signature and 1 answer, as for a vote |
 | The coordinator's verification | That of one block's votes |
-| Each requester, for each result | At most 16 aggregate verifications |
+| Each requester, for each result | One verification of at most 16 messages, for the [groups that add an answer](cold-start.md) |
 | Size of a result | 480 bytes of path, 2.5 KB of bitmap for each group, the claims, the shared lists and up to two certificates |
 | The coordinator's upload if all hosts restart, for one result of 2 groups | About 200 MB. Routing doubles that for a producer, and quadruples it for a mesh host |
 | `Guard.Advance` | Linear in the direct answers and at most 64 groups for each coordinator |
@@ -203,7 +203,7 @@ Each second of Unix time has one coordinator from each of three **tiers**. Every
 | Pinned hosts | Round-robin | 3rd request | 2 |
 | Other mesh hosts | Rendezvous hashing of the second | 5th request | 3 |
 
-1. While it needs answers, the host sends its nonce once a second, to the coordinators of the coming seconds as in the table.
+1. While it needs answers, the host sends its nonce once a second, or [less often in a large pool](cold-start.md), to the coordinators of the coming seconds as in the table.
 2. A coordinator with pending nonces, at most one for each host, starts one round in its next second. It sends every host that second, the Merkle
    root of their nonce hashes, and the **shared lists**: up to 216 open certified lists that answers of earlier rounds named.
    A host that got a pool quorum of hosts that are not recovering starts no round at that coordinator for 8 s, doubling to 64 s, unless one of the last 7 blocks was overdue.
@@ -214,7 +214,7 @@ Each second of Unix time has one coordinator from each of three **tiers**. Every
 4. With [sums](../docs/leaf-hosts.md#sums) from the mesh hosts, the coordinator aggregates the valid signatures of equal claims into a **group**. At 0.3, 0.9 and 5 s after the round's start, it sends each
    requester the groups of the new answers, the requester's Merkle path, and the certificates that the requester lacks. A result holds at
    most 16 groups and 64 KiB of claims, sampled in proportion to stake.
-5. The requester computes the root from its own nonce and the path. It accepts the result if the groups are disjoint and every aggregate is valid.
+5. The requester computes the root from its own nonce and the path. It drops the groups that add no answer, and accepts the others if they are disjoint and their sum is valid.
    It verifies at most 3 results of a coordinator for each request to it.
 
 So honest coordinators together start at most 3 rounds a second, however many hosts ask. A host signs at most 6 answers a second on average, and no coordinator can use
