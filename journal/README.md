@@ -126,6 +126,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Crash, partition and overload scenarios](crash-scenarios.md)
 - [Lists and active hosts on 32 cores](leaf-scenarios-on-32-cores.md)
 - [Release check](release-check.md)
+- [Wallets against a replay, on version 3](wallets-against-a-replay.md)
 - [Release review](release-review.md)
 - [Test stability](test-stability.md)
 - [One queue for CI](ci-queue.md)
