@@ -29,10 +29,6 @@ type download struct {
 
 func (f *Follower) startDownload() {
 	peers := f.samplePeers()
-	if f.Sources != nil {
-		// A gateway receives a host's answer from the handle of an upstream, which handleStatePart would not match.
-		peers = wire.SamplePeers(f.Network.IsConnected, f.Random, f.Sources, 1)
-	}
 	if len(peers) == 0 {
 		return
 	}
