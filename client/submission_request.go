@@ -46,6 +46,7 @@ func (c *Client) submitTransfers(ctx context.Context, producer *Endpoint, transf
 	if waitsForStall {
 		query += "&stall=wait"
 	}
+	parentCtx := ctx
 	ctx, cancel := context.WithTimeout(ctx, max(waitTimeout, stallWaitTimeout)+requestTimeout+api.ComputeUploadTimeout(size))
 	defer cancel()
 	r := &submissionRequest{client: c, producer: producer, pending: transfers, ended: make(chan struct{})}
@@ -60,7 +61,10 @@ func (c *Client) submitTransfers(ctx context.Context, producer *Endpoint, transf
 		err = postErr
 	}
 	if close(r.ended); err != nil {
-		reportFailure(r.pending, err)
+		// A resend that ends with its request has no failure of its own, so its transfers keep their refusal.
+		if parentCtx.Err() == nil {
+			reportFailure(r.pending, err)
+		}
 		cancel()
 	}
 	r.resends.Wait()

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -83,5 +84,28 @@ func TestBatchIsPaidThroughANodeThatDoesNotStream(t *testing.T) {
 		_, err := f.openSender(client.SenderOptions{InclusionDelay: time.Hour}).SendBatch(f.ctx, newBatch(20), nil)
 		f.requireSuccess(err)
 		f.requireReceived(20)
+	})
+}
+
+// The producer refuses the first transfer of each batch, and truncates the stream before that transfer's resend.
+func TestTruncatedStreamKeepsTheRefusalAsTheLastError(t *testing.T) {
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.config.Endpoints = []string{f.Producers[0].URL}
+		testapi.SetBehavior(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if !request.URL.Query().Has("stream") {
+				honest.ServeHTTP(writer, request)
+				return
+			}
+			refusal := api.NewError(api.CodeOverloaded, "the mempool is full").WithCause(api.CauseBacklog, api.MaxRetryDelay)
+			writer.Header().Set("Content-Type", "application/x-ndjson")
+			_ = json.NewEncoder(writer).Encode(api.Admission{Refusals: []api.Refusal{{Error: *refusal, Indexes: []int{0}}}})
+		}, f.Producers[0])
+		ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+		defer cancel()
+		payments, _ := f.openSender(client.SenderOptions{InclusionDelay: time.Hour}).SendBatch(ctx, newBatch(20), nil)
+		if !slices.ContainsFunc(payments, func(payment client.Payment) bool { return client.GetErrorCode(payment.LastError) == api.CodeOverloaded }) {
+			t.Errorf("no LastError has the code %s, and that of the first payment is: %v", api.CodeOverloaded, payments[0].LastError)
+		}
 	})
 }
