@@ -5,7 +5,7 @@ import { verifyTransfer, verifyTransferSignature } from '../src/protocol/transfe
 import { getLatestEpoch } from '../src/protocol/chain.ts';
 import { MockNetwork } from './support/mock-network.ts';
 import { getTestSigner, INITIAL_BALANCE, TestChain } from './support/test-chain.ts';
-import { openWallet, REQUEST } from './support/wallets.ts';
+import { openWallet, REQUEST, stopAtState } from './support/wallets.ts';
 
 const FEE = 2n;
 const ORDER = { ...REQUEST, fee: FEE };
@@ -164,4 +164,28 @@ test('a signer that hangs blocks the wallet only until the wait ends, and its la
     assert.equal((await wallet.send({ ...ORDER, idempotencyKey: 'next', amount: 7n })).transfer?.nonce, 0n);
     assert.equal(listChanges(network)[1], 7n);
   }
+});
+
+test('a queued payment that its sponsor refuses on resumption leaves the queue', async () => {
+  const network = createNetwork();
+  let failure: Error | undefined = new BucketchainError('unavailable', 'down');
+  const wallet = await openWallet(network, {}, { sponsor: await createSponsor(network, () => { if (failure) throw failure; }) });
+  assert.equal((await wallet.send(ORDER, stopAtState('queued'))).state, 'queued');
+  failure = new Error('over the limit');
+  await assert.rejects(wallet.resumePayments(), { code: 'sponsor_refused' });
+  assert.equal(await wallet.getPayment(ORDER.idempotencyKey), undefined);
+  failure = undefined;
+  assert.deepEqual(await wallet.resumePayments(), []);
+  assert.deepEqual(listChanges(network), [0n, 0n, 0n]);
+});
+
+test('no concurrent call waits behind the nonces that a sponsor at its limit has refused', async () => {
+  const network = createNetwork();
+  let grantedCount = 0;
+  const sponsor = await createSponsor(network, ({ length }) => (grantedCount + length > 2 ? [] : void (grantedCount += length)));
+  const wallet = await openWallet(network, {}, { sponsor });
+  const results = await Promise.all(createRows(25, 5n).map((row) => wallet.send(row, { timeoutMs: 60_000 }).then(({ state }) => state, (error: unknown) => (error as BucketchainError).code)));
+  assert.deepEqual(new Set(results.filter((state) => state !== 'final')), new Set(['sponsor_refused']));
+  assert.deepEqual(await wallet.resumePayments(), []);
+  assert.equal(listChanges(network)[1], 5n * BigInt(results.filter((state) => state === 'final').length));
 });

@@ -181,7 +181,11 @@ export class PaymentSigner {
       const [lastNumber, reference] = [await this.deadlines.getLastNumber(idempotencyKey), waiting.getReference(idempotencyKey)];
       drafts.push({ senderKey: signer.publicKey, recipient, amount, fee, nonce: nonces.next().value, expiry: expiry < lastNumber ? expiry : lastNumber, memo: joinMemo(memo, reference) });
     }
-    return (await signDrafts(chain.id, drafts, signer, sponsor, signal)).map((transfer, index) => {
+    const transfers = await signDrafts(chain.id, drafts, signer, sponsor, signal).catch((error: unknown) => {
+      if (hasErrorCode(error, 'sponsor_refused')) waiting.setRefused(payments, error);
+      throw error;
+    });
+    return transfers.map((transfer, index) => {
       const { idempotencyKey, allowSameTerms, firstNonce = 0n, isKeyRandom = false } = getElement(payments, index);
       const record = { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, firstNonce, isReceived: false, hasCachedNonce: this.hasCachedNonce, allowSameTerms };
       this.confirmation.observeSignature(record, this.isNonceConfirmed(state), isKeyRandom);

@@ -15,6 +15,8 @@ export class WaitingPayments {
   readonly byReference = new Map<Hex, WaitingPayment>();
   /** The references of the waiting keys, which every check needs. */
   private readonly references = new Map<string, Hex>();
+  /** The sponsor's error for each waiting payment that it has refused, by canonical reference. */
+  private readonly refusals = new Map<Hex, unknown>();
   private readonly senderKey: Hex;
 
   constructor(senderKey: Hex) {
@@ -38,7 +40,24 @@ export class WaitingPayments {
     for (const terms of payments) this.byReference.set(this.getReference(terms.idempotencyKey), { terms, isChecked });
   }
 
+  /** One call signs the payments of all. After a refusal no other call signs `payments`, and their own calls throw `error`. */
+  setRefused(payments: PaymentTerms[], error: unknown): void {
+    for (const { idempotencyKey } of payments) {
+      const reference = this.getReference(idempotencyKey);
+      if (this.byReference.has(reference)) this.refusals.set(reference, error);
+    }
+  }
+
+  /** Throws the error of `setRefused` if one of `payments` has one. */
+  requireNoRefusal(payments: PaymentTerms[]): void {
+    for (const { idempotencyKey } of payments) {
+      const reference = this.getReference(idempotencyKey);
+      if (this.refusals.has(reference)) throw this.refusals.get(reference);
+    }
+  }
+
   removePayment(idempotencyKey: string): void {
+    this.refusals.delete(this.getReference(idempotencyKey));
     this.byReference.delete(this.getReference(idempotencyKey));
     this.references.delete(idempotencyKey);
   }
@@ -47,9 +66,9 @@ export class WaitingPayments {
     return Array.from(this.byReference.values(), ({ terms }) => terms);
   }
 
-  /** Returns the checked payments, without those of the keys of `excluded`. */
+  /** Returns the checked payments, without the refused ones and those of the keys of `excluded`. */
   listChecked(excluded: PaymentTerms[] = []): PaymentTerms[] {
     const references = new Set(excluded.map(({ idempotencyKey }) => this.getReference(idempotencyKey)));
-    return [...this.byReference].flatMap(([reference, { terms, isChecked }]) => (isChecked && !references.has(reference) ? terms : []));
+    return [...this.byReference].flatMap(([reference, { terms, isChecked }]) => (isChecked && !this.refusals.has(reference) && !references.has(reference) ? terms : []));
   }
 }

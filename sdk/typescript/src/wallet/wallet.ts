@@ -138,7 +138,7 @@ export class Wallet {
     const { openPayments, queuedPayments } = await this.store.readState();
     const keys = [...openPayments, ...queuedPayments].map(({ idempotencyKey }) => idempotencyKey).filter((key) => !key.startsWith(GAP_KEY_PREFIX));
     const tracker = new PaymentTracker(this.client, this.store, keys, options.onUpdate);
-    return this.runCall(queuedPayments, () => runWithDeadline(options, (signal) => this.deliverPayments(tracker, signal)), keys);
+    return this.runRequests(queuedPayments, () => runWithDeadline(options, (signal) => this.deliverPayments(tracker, signal)), keys);
   }
 
   /** Returns the stored state of a payment, without a request. */
@@ -161,8 +161,8 @@ export class Wallet {
   }
 
   /** Is `runCall` for an app's requests. Those that a sponsor has refused must not execute later, after the app has reported the refusal. */
-  private runRequests<T>(payments: PaymentTerms[], operation: (start: CallStart) => Promise<T>): Promise<T> {
-    return this.runCall(payments, operation).catch(async (error: unknown) => {
+  private runRequests<T>(payments: PaymentTerms[], operation: (start: CallStart) => Promise<T>, idempotencyKeys?: string[]): Promise<T> {
+    return this.runCall(payments, operation, idempotencyKeys).catch(async (error: unknown) => {
       if (hasErrorCode(error, 'sponsor_refused')) await this.store.dequeuePayments(payments.map(({ idempotencyKey }) => idempotencyKey));
       throw error;
     });
@@ -311,6 +311,7 @@ export class Wallet {
   private async signQueuedPayments(tracker: PaymentTracker, signal: AbortSignal): Promise<void> {
     const queuedPayments = (await this.store.readState()).queuedPayments.filter(tracker.createPendingFilter()).map((terms) => adjustQueuedFee(this.client.chain, terms));
     if (queuedPayments.length === 0) return;
+    this.waiting.requireNoRefusal(queuedPayments);
     const accepted = await this.checkQueuedPayments(queuedPayments, tracker, signal, 'read');
     if (accepted.length === 0) return;
     await this.signOrQueuePayments(accepted, 'queue', tracker, signal);
