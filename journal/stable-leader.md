@@ -107,7 +107,8 @@ The gain is in the tail under faults. The receipt p99 with the slow producer sti
 
   Real processes showed no gain. With 20 ms blocks, one core for each producer and a sudden 35,000 transfers/s for 6 s, on an overloaded machine, eight alternating runs had a receipt p99 of 0.5 to 10.7 s before (median 5.3)
   and 0.9 to 12.8 s after (median 7.1). Two runs of c6f1c7b had 15.0 and 16.2 s. A later round still builds a new block, even if the late one has been validated.
-- **A missing sample counts as zero.** The first two leaders after a start were the whole window, and kept the initial timeout for their terms. Until eight samples exist, the probes and the own validation time now set it.
+- **Counting a missing sample as zero was tried and undone.** The first two leaders after a start are the whole window, and can keep the initial timeout for their terms. With zeros, the probes and the own validation time set it until eight samples exist.
+  But a restarted producer whose vote was needed then lost one more round, and was ready after 2.3 s in place of 1.9, which failed `TestWipedProducerLoadsSnapshotPastLyingPeers` on version 1. The gain had not been measured on real processes.
   No round fails at a start on global links (`TestNoRoundFailsOnGlobalLinks`).
 - **Not built: proposing a late block again in round 1.** A faulty leader could send its block only to the next one, whose round would then fail too, unless it resends the whole body. And a body that arrives after its round is not validated, so few would qualify.
 

@@ -128,15 +128,3 @@ func TestTwoLeadersCannotRaiseTheTimeout(t *testing.T) {
 		t.Errorf("the timeout is %s, expected 80ms", timeout)
 	}
 }
-
-func TestFirstTwoLeadersCannotKeepTheInitialTimeout(t *testing.T) {
-	table, _ := newTestTable(50, time.Second)
-	table.ObserveValidation(20 * time.Millisecond)
-	for index := range 20 {
-		leader, delay := wire.Peer(1+index/10), table.GetTimeout()
-		table.ObserveSeal(leader, delay)
-		if table.ObserveProposal(leader, delay); table.GetTimeout() != 80*time.Millisecond {
-			t.Fatalf("the timeout is %s after %d proposals, expected 80ms", table.GetTimeout(), index+1)
-		}
-	}
-}

@@ -40,14 +40,17 @@ func (w *delayWindow) addSample(sample delaySample, faultLimit int) {
 	*w = append((*w)[max(0, len(*w)+1-sampleCount):], sample)
 }
 
-// getMedian counts each missing sample as 0, so that the first leaders after a start are a minority too.
+// getMedian returns 0 without a sample.
 func (w delayWindow) getMedian() time.Duration {
-	delays := make([]time.Duration, sampleCount)
+	if len(w) == 0 {
+		return 0
+	}
+	delays := make([]time.Duration, len(w))
 	for index, sample := range w {
 		delays[index] = sample.delay
 	}
 	slices.Sort(delays)
-	return delays[sampleCount/2]
+	return delays[len(w)/2]
 }
 
 // ObserveProposal records the time from a block being due to this producer having validated leader's proposal.
