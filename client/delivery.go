@@ -36,7 +36,7 @@ type outgoingTransfer struct {
 }
 
 // delivery sends transfers to producers, in one request, and through checkers if blocks pass them by.
-// docs/go-client.md states the policy.
+// docs/clients.md states the policy.
 type delivery struct {
 	client    *Client
 	transfers []*outgoingTransfer

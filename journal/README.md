@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options that were tried with their numbers, and the wrong guesses. Entries are not updated when a later one replaces their design; [docs/](../docs) describes the product as it is. [bugs/](bugs) has one entry for each single bug.
+Each entry records one design decision: the problem, the options that were tried with their numbers, and the wrong guesses. [docs/](../docs) describes the product as it is. An entry is not updated when a later one replaces its design, except for the sections on current policy that docs/ links to. [bugs/](bugs) has one entry for each single bug.
 
 ## Measurements
 

@@ -309,3 +309,23 @@ The simulation had started 20,000 hosts in 0.4 s. It gives each host a core, so 
 
 The hosts' machines had a load average of 300, and lost 4 to 28% to the hypervisor and a core to the tunnel. A leaf used 4.2 s of CPU time, and in one profile 79% of it verified survey results.
 For 28 blocks it sent 2,650 signed envelopes and 647 requests for a certificate. Timers with fixed periods multiplied the work of whoever was slow.
+
+After the changes of [the cold start](cold-start.md), commit db8c3eb0 ran on new machines. One run each, with 1,000 phones/s, which gives a leaf the load of 5,000/s on 20,000 hosts.
+
+| | Start | Healthy, 20 s | A list every 2 s, 18 s |
+|---|---|---|---|
+| Result | Gateways ready after 24 s, and the last host after 30 | Receipt p50 934, p99 1,442 (limit 1,100; target 1,600). Finality p99 420 (600) | Receipt p50 4,882, p99 6,603. The median list took 10.6 s (target 3 at p99), and some never formed |
+| **Half / 90% / last process** | | | |
+| Producers have the seal | | 53 / 57 / 57 | 74 / 83 / 83 |
+| Hosts have the header | | 112 / 215 / 760 | 339 / 1,733 / 7,489 |
+| Hosts have verified | | 160 / 294 / 864 | 611 / 2,538 / 9,329 |
+| Hosts have voted | | 190 / 322 / 912 | 2,218 / 4,490 / 10,165 |
+| Producers have the certificate | | 366 / 372 / 372 | 3,685 / 3,734 / 3,734 |
+| Hosts' machines, % kernel / stolen / idle | | 20 / 9 / 48 | 33 / 8 / 9 |
+| A leaf: % of a core; MB; Mbit/s; connections | | 1.6; 52; 0.45; 8 | 2.5; 55; 1.6; 8 |
+| A producer: cores; Mbit/s out; connections | | 0.67; 62; 1,194 | 1.8; 247; 1,198 |
+
+A healthy leaf needs 4 ms of CPU time between header and vote, and waits 60 ms for its turn among 160 processes. The certificate follows the 90% mark, because committees of 200 need their slow members.
+
+**Lists saturate the machines.** With one list every 2 s, the time from header to vote held 98 ms of CPU time, and the stage `sync` was the longest, 1.6 s. Late votes then started the producers' fallback, which quadrupled their traffic.
+The chain had not recovered 20 s after the lists ended, so the run with paused leaves could not start. No profile was taken. A leaf verifies each certified and confirmed list and signs twice for it, so a list costs at least as much as a block. Profile that next, on 200 processes pinned to 10 cores.

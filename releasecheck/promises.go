@@ -33,7 +33,7 @@ func (p *promiseResult) expect(condition bool, format string, arguments ...any) 
 	p.require(condition, format, arguments...)
 }
 
-// promises is the list in docs/release-check.md.
+// promises is the list in README.md.
 var promises = []struct {
 	name  string
 	check func(*analysis, *promiseResult)

@@ -24,9 +24,9 @@ const bodyBanDuration = time.Second
 type executor struct {
 	*environment.Environment
 	ledger *ledger.Ledger
-	// onTimely receives the sender of each body that was needed, or arrived before the next block's commit.
-	onTimely   func(wire.Peer)
-	onExecuted func(*wire.SealedBody)
+	// onBodyBeforeCommit receives the sender of each body that was needed, or arrived before the next block's commit.
+	onBodyBeforeCommit func(wire.Peer)
+	onExecuted         func(*wire.SealedBody)
 
 	// scope is nil while the ledger has no state.
 	scope *eventloop.Scope
@@ -72,7 +72,7 @@ func (e *executor) addBody(sender wire.Peer, body *wire.SealedBody) {
 	switch header := &body.Sealed.Header; {
 	case e.Verifications.IsBanned(sender) || e.Uptime < e.bodyBanEnds[sender]:
 	case *header == *e.head || e.findExecuted(header.Hash()) != nil:
-		e.onTimely(sender)
+		e.onBodyBeforeCommit(sender)
 	case header.Number > e.head.Number && len(body.Transfers) <= e.getMaxTransferCount():
 		e.received = append(e.received, receivedBody{body, sender})
 		e.dropOldBodies(sender)
@@ -153,7 +153,7 @@ func (e *executor) finishExecution(body receivedBody, block *ledger.Block, err e
 			return other == body
 		}
 		if other.Sealed.Header == *header {
-			e.onTimely(other.sender)
+			e.onBodyBeforeCommit(other.sender)
 		}
 		return other.Sealed.Header == *header
 	})

@@ -114,7 +114,7 @@ func New(options Options) (*Gateway, error) {
 	}
 	g.maintainer = ledger.NewMaintainer(node, g.Ledger)
 	g.maintainer.KeepsSnapshots = true
-	g.executor = executor{Environment: node, ledger: g.Ledger, head: &head().Header, onTimely: upstreams.ReportTimelyBlock, onExecuted: g.handleExecutedBlock}
+	g.executor = executor{Environment: node, ledger: g.Ledger, head: &head().Header, onBodyBeforeCommit: upstreams.ReportTimelyBlock, onExecuted: g.handleExecutedBlock}
 	// Without the shuffle, gateways that start together would all download their snapshots from the first upstream.
 	sources := upstreams.ListPeers()
 	node.Random.Shuffle(len(sources), func(a, b int) { sources[a], sources[b] = sources[b], sources[a] })

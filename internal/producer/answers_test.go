@@ -72,14 +72,14 @@ func TestResumedNodeIsNotReadyOnQueuedMessagesAlone(t *testing.T) {
 			// The node's socket buffers fill with one block's messages. Later ones are lost until it reconnects.
 			machine.loop.Pause()
 			n.runFor(900 * time.Millisecond)
-			isCutOff := false
-			n.links.Filter = func(_, receiver wire.Peer, _ wire.Message) bool { return !isCutOff || int(receiver) != index }
+			isPartitioned := false
+			n.links.Filter = func(_, receiver wire.Peer, _ wire.Message) bool { return !isPartitioned || int(receiver) != index }
 			n.waitForBlocks(1, 4*time.Second)
 			n.runFor(100 * time.Millisecond)
-			isCutOff = true
+			isPartitioned = true
 			n.waitForBlocks(10, 30*time.Second)
 			machine.loop.Resume()
-			n.scheduler.After(time.Second, func() { isCutOff = false })
+			n.scheduler.After(time.Second, func() { isPartitioned = false })
 			n.waitUntil(5*time.Second, "readiness", func() bool {
 				status := node.GetStatus()
 				if status.Ready && status.FinalNumber+2 < n.getFinalNumber() {

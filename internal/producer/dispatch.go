@@ -9,7 +9,7 @@ import (
 
 // HandleMessage implements wire.Handler.
 func (p *Producer) HandleMessage(sender wire.Peer, message wire.Message) {
-	p.lastHeard[sender] = p.node.Uptime
+	p.lastMessageTimes[sender] = p.node.Uptime
 	if p.gossip.HandleMessage(sender, message) || p.node.Loop.IsClosed() || p.certifier.HandleMessage(sender, message) || p.lists.HandleMessage(sender, message) ||
 		p.node.HandleSumMessage(sender, message) || p.surveys.HandleMessage(sender, message) || p.epochs.HandleMessage(sender, message) || p.updates.HandleMessage(sender, message) ||
 		p.notices.HandleMessage(sender, message) {

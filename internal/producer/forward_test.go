@@ -70,16 +70,16 @@ func TestRepeatedReconnectionsCauseOneResendPerSecond(t *testing.T) {
 func TestProducerThatIsFarBehindReceivesNoTransfers(t *testing.T) {
 	n := newNetwork(t, 4, nil)
 	n.startAll()
-	isCutOff, transferMessageCount := true, 0
+	isPartitioned, transferMessageCount := true, 0
 	n.links.Filter = func(_, receiver wire.Peer, message wire.Message) bool {
 		if _, isTransfers := message.(*wire.Transfers); isTransfers && receiver == 3 {
 			transferMessageCount++
 		}
-		return !isCutOff || receiver != 3
+		return !isPartitioned || receiver != 3
 	}
 	n.waitForBlocks(5, 10*time.Second)
 	n.waitForReceipts(0, n.submit(0, 3), 3*time.Second)
-	if isCutOff = false; transferMessageCount > 0 {
+	if isPartitioned = false; transferMessageCount > 0 {
 		t.Errorf("the lagging producer was sent %d messages with transfers", transferMessageCount)
 	}
 	n.waitUntilReady(3, 5*time.Second)

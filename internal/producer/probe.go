@@ -29,7 +29,7 @@ func (p *Producer) hasMissedVote(host wire.Peer) bool {
 
 // isHeardWithin reports whether host is reachable, and its last message is at most maxAge old.
 func (p *Producer) isHeardWithin(host wire.Peer, maxAge time.Duration) bool {
-	lastMessageTime, exists := p.lastHeard[host]
+	lastMessageTime, exists := p.lastMessageTimes[host]
 	return exists && p.node.Uptime-lastMessageTime <= maxAge && p.node.IsReachable(host)
 }
 

@@ -92,8 +92,8 @@ type Producer struct {
 	// nextHeartbeat and nextProbe are uptimes, like each producer's element of nextRepairs.
 	nextHeartbeat, nextProbe time.Duration
 	nextRepairs              wire.PeerTable[time.Duration]
-	// lastHeard holds the uptime of each peer's latest message.
-	lastHeard map[wire.Peer]time.Duration
+	// lastMessageTimes holds the uptime of each peer's latest message.
+	lastMessageTimes map[wire.Peer]time.Duration
 	// reportedHeight is the Height of the last heartbeat.
 	reportedHeight uint64
 	hasFailed      bool
@@ -124,7 +124,7 @@ func New(options Options) (*Producer, error) {
 		Chain: chain, Directory: directory, Self: self, Network: options.Network, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		Overlay: options.Overlay, Random: options.Random, Metrics: options.Metrics, MetricPrefix: "bucketchain_producer_", Fail: p.fail,
 	})
-	p.early, p.lastHeard = instance.NewEarlyMessages(p.node), map[wire.Peer]time.Duration{}
+	p.early, p.lastMessageTimes = instance.NewEarlyMessages(p.node), map[wire.Peer]time.Duration{}
 	if err := p.createFollower(); err != nil {
 		return nil, err
 	}

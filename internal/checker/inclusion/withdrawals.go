@@ -19,15 +19,15 @@ type withdrawalSeries struct {
 	endTime time.Duration
 }
 
-// isCrowded reports whether more clients of the candidate's class have disconnected than the host keeps abandoned transfers.
-func (s *Service) isCrowded(entry *candidate) bool {
+// exceedsWithdrawalLimit reports whether more clients of the candidate's class have disconnected than the host keeps abandoned transfers.
+func (s *Service) exceedsWithdrawalLimit(entry *candidate) bool {
 	series := s.withdrawals[getClass(&entry.ListCandidate)]
 	return s.Loop.Elapsed() < series.endTime && series.count > s.getAbandonedLimit()
 }
 
 // postponeIfCrowded follows each accepted submission. Only the first one delays a transfer.
 func (s *Service) postponeIfCrowded(id protocol.Hash) {
-	if transfer := s.pending.byID[id]; transfer != nil && !transfer.isResubmitted && s.isCrowded(&transfer.candidate) {
+	if transfer := s.pending.byID[id]; transfer != nil && !transfer.isResubmitted && s.exceedsWithdrawalLimit(&transfer.candidate) {
 		transfer.forwardTime = transfer.firstSubmitTime + crowdedForwardDelay
 	}
 }
@@ -46,5 +46,5 @@ func (s *Service) WithdrawSubmission(id protocol.Hash, client string) {
 		series.count = 0
 	}
 	series.count, series.endTime = series.count+1, now+withdrawalSeriesGap
-	transfer.isWithdrawn = s.isCrowded(&transfer.candidate)
+	transfer.isWithdrawn = s.exceedsWithdrawalLimit(&transfer.candidate)
 }

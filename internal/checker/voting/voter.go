@@ -63,8 +63,8 @@ type Voter struct {
 	// earlyBackups holds each producer's latest request for a header that has no session.
 	earlyBackups map[wire.Peer]*earlyBackup
 	finalNumber  uint64
-	// isOutpaced reports that the latest closed block was decided before its draw 0 buckets were verified.
-	isOutpaced bool
+	// isVerificationLagging reports that the latest closed block was decided before its draw 0 buckets were verified.
+	isVerificationLagging bool
 }
 
 // earlyBackup is a request that has preceded its header. Its times are values of Loop.Elapsed.
@@ -138,7 +138,7 @@ func (v *Voter) AdvanceBlock(block *blocks.Block) { v.findSession(block.Hash).ad
 func (v *Voter) CloseBlock(block *blocks.Block) {
 	closed := v.findSession(block.Hash)
 	closed.saveVotes()
-	v.isOutpaced = v.IsDecided(block.GetHeight()) && !closed.isVerified
+	v.isVerificationLagging = v.IsDecided(block.GetHeight()) && !closed.isVerified
 	v.sessions = slices.DeleteFunc(v.sessions, func(s *session) bool { return s.block == block })
 }
 
@@ -222,7 +222,7 @@ func (v *Voter) HandleFinal(finalNumber uint64) {
 }
 
 // IsOutpaced reports whether the latest closed block was decided before the host had verified its buckets.
-func (v *Voter) IsOutpaced() bool { return v.isOutpaced }
+func (v *Voter) IsOutpaced() bool { return v.isVerificationLagging }
 
 // GetVotedNumber returns the highest number on which this process has sent a vote, or 0.
 func (v *Voter) GetVotedNumber() uint64 { return v.votedNumber }

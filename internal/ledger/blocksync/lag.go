@@ -21,8 +21,8 @@ func (s *Syncer) recordHighestCertificate() {
 }
 
 // DescribeCatchUp returns the status of a node that is behind at finalNumber, with the blocks that no peer supplies.
-// It suggests a restore only if isCutOff returns false, because unreachable nodes may store those blocks.
-func (s *Syncer) DescribeCatchUp(finalNumber uint64, isCutOff func() bool) string {
+// It suggests a restore only if isPartitioned returns false, because unreachable nodes may store those blocks.
+func (s *Syncer) DescribeCatchUp(finalNumber uint64, isPartitioned func() bool) string {
 	description := fmt.Sprintf("catching up from number %d to %d", finalNumber, s.Backlog.GetHighestNumber())
 	if !s.Backlog.hasWaited(missingBlockDelay) || s.download != nil || len(s.fetched) > 0 || s.Follower.IsCommitting() {
 		return description
@@ -34,7 +34,7 @@ func (s *Syncer) DescribeCatchUp(finalNumber uint64, isCutOff func() bool) strin
 		}
 	}
 	remedy := "if they are deleted, restore a later backup or gateway export"
-	if isCutOff() {
+	if isPartitioned() {
 		remedy = "this producer lacks a connection to a quorum of producers or of hosts, which may store them"
 	}
 	return fmt.Sprintf("%s: no reachable producer or host supplies block %d, and further blocks up to at least %d may be missing; %s", description, first, last, remedy)

@@ -52,7 +52,7 @@ type Common struct {
 	KeysFile      string `toml:"keys_file" comment:"This node's private keys, with mode 0600."`
 	DataDirectory string `toml:"data_directory" comment:"Everything that the node stores. One process uses it at a time."`
 
-	MeshAddress      string `toml:"mesh_address" comment:"The host and port to listen on for other nodes. Only nodes in the genesis pass its mutual TLS handshake. A leaf ignores it."`
+	MeshAddress      string `toml:"mesh_address" comment:"The host and port to listen on for other nodes. Only members of the chain pass its mutual TLS handshake. A leaf ignores it."`
 	PublicAddress    string `toml:"public_address" comment:"The host and port at which other nodes reach mesh_address. The node announces it, so no address book needs an entry, and a host becomes a mesh host. Empty announces nothing."`
 	ProfilingAddress string `toml:"profiling_address" comment:"Address of /debug/pprof, such as '127.0.0.1:6060'. It has no authentication. Empty turns it off."`
 

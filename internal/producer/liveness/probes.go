@@ -116,7 +116,7 @@ func (t *Table) Tick(allowance time.Duration, isVoting bool) {
 		peer.isLate = peer.responseDelay != unknownDelay && peer.responseDelay > maxResponseDelay
 		peer.isOverdue = t.computePendingDelay(producer) > maxPendingDelay
 		// A producer that returns from an outage is measured afresh.
-		if peer.heartbeat == nil || !peer.heartbeat.IsVoting || peer.isDisconnected || t.Uptime-peer.lastHeard > probeWindow {
+		if peer.heartbeat == nil || !peer.heartbeat.IsVoting || peer.isDisconnected || t.Uptime-peer.lastHeartbeatTime > probeWindow {
 			peer.absentTime = t.Loop.Elapsed()
 		}
 	}

@@ -40,10 +40,10 @@ type Table struct {
 }
 
 type peerState struct {
-	// heartbeat is the latest one, or nil. lastHeard is the uptime of its arrival.
-	heartbeat      *wire.Heartbeat
-	lastHeard      time.Duration
-	isDisconnected bool
+	// heartbeat is the latest one, or nil. lastHeartbeatTime is the uptime of its arrival.
+	heartbeat         *wire.Heartbeat
+	lastHeartbeatTime time.Duration
+	isDisconnected    bool
 	// echoedTime is the send time of the latest probe whose nonce has returned. Probes up to absentTime do not count.
 	echoedTime, absentTime time.Duration
 	responseDelay          time.Duration
@@ -77,7 +77,7 @@ func (t *Table) CountSelf() int { return len(t.GetCurrentEpoch().Producers) - le
 
 // HandleHeartbeat records a producer's heartbeat.
 func (t *Table) HandleHeartbeat(producer wire.Peer, heartbeat *wire.Heartbeat) {
-	t.peers.At(producer).heartbeat, t.peers.At(producer).lastHeard = heartbeat, t.Uptime
+	t.peers.At(producer).heartbeat, t.peers.At(producer).lastHeartbeatTime = heartbeat, t.Uptime
 	t.recordAnswer(producer, heartbeat)
 	t.updateSkippableProducers(heartbeat.LateProducers)
 }
@@ -89,7 +89,7 @@ func (t *Table) SetConnected(producer wire.Peer, isConnected bool) {
 
 // GetHeartbeat returns the producer's latest heartbeat if it is connected and not silent, and otherwise nil.
 func (t *Table) GetHeartbeat(producer wire.Peer) *wire.Heartbeat {
-	if peer := t.peers.At(producer); !peer.isDisconnected && t.Uptime-peer.lastHeard <= suspicionTimeout {
+	if peer := t.peers.At(producer); !peer.isDisconnected && t.Uptime-peer.lastHeartbeatTime <= suspicionTimeout {
 		return peer.heartbeat
 	}
 	return nil
@@ -110,7 +110,7 @@ func (t *Table) CountMatches(matches func(*wire.Heartbeat) bool) (count int) {
 func (t *Table) CountHeardWithin(maxAge time.Duration) int {
 	count := t.CountSelf()
 	for _, producer := range t.ListOthers() {
-		if t.Uptime-t.peers.At(producer).lastHeard <= maxAge {
+		if t.Uptime-t.peers.At(producer).lastHeartbeatTime <= maxAge {
 			count++
 		}
 	}

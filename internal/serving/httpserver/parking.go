@@ -54,7 +54,7 @@ type parkedRequest struct {
 // start begins to accept parked requests, until stopping is closed.
 func (l *parkingListener) start(listener net.Listener, stopping <-chan struct{}) {
 	l.Listener, l.resumed, l.stopping, l.parked = listener, make(chan net.Conn), stopping, map[*parkedRequest]struct{}{}
-	go l.watchDepartures()
+	go l.pollDisconnects()
 }
 
 func (l *parkingListener) Accept() (net.Conn, error) {
@@ -183,9 +183,9 @@ func (l *parkingListener) removeRequest(request *parkedRequest) {
 	delete(l.parked, request)
 }
 
-// watchDepartures ends the wait of each connection that is readable, because its client has left or has sent a further
+// pollDisconnects ends the wait of each connection that is readable, because its client has left or has sent a further
 // request, and of every connection when the server stops. A descriptor that was reused meanwhile belongs to a finished wait.
-func (l *parkingListener) watchDepartures() {
+func (l *parkingListener) pollDisconnects() {
 	ticker := time.NewTicker(departureCheckInterval)
 	defer ticker.Stop()
 	var requests []*parkedRequest
