@@ -111,9 +111,7 @@ func (t *Table) Tick() {
 		}
 		block.nextRetryTime = now + t.DrawRetryDelay(now-block.openTime, 0)
 		peers := slices.Concat([]wire.Peer{block.source}, wire.SamplePeers(t.Network.IsConnected, t.Random, t.Producers, 1), t.SampleHosts(1))
-		// The host polls for the certificate of an open parent anyway. A second request from every leaf would delay it.
-		isPolled := t.Overlay.IsLeaf(t.Self) && t.findBlock(block.Sealed.Header.ParentHash) != nil
-		if parentNumber := block.Sealed.Header.Number - 1; t.Chain.GetDepth() > 1 && parentNumber > t.Finality.GetHead().Header.Number && !isPolled {
+		if parentNumber := block.Sealed.Header.Number - 1; t.Chain.GetDepth() > 1 && parentNumber > t.Finality.GetHead().Header.Number {
 			t.Network.Send(&wire.FinalRequest{Number: parentNumber}, peers...)
 		}
 		t.pullInputs(block, peers...)
