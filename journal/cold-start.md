@@ -16,7 +16,7 @@
 | Change | Rule |
 |---|---|
 | Verification | One result at a time. A group is verified only if it can improve an answer, and the groups of a result share one check |
-| Hosts' requests | Polls, pulls of a block's inputs and void votes wait a random quarter to half of the time that they have been unanswered. A leaf leaves an open parent's certificate to its poll |
+| Hosts' requests | Polls, pulls of a block's inputs and void votes wait a random quarter to half of the time that they have been unanswered. |
 | Repeated queries | Vote requests and direct recovery queries do the same. The first vote repetition follows twice the last voting time, as before, up to the new limit |
 | Survey requests | The first is immediate. Later ones fall in one second of each window, which all hosts share |
 
@@ -54,8 +54,15 @@ Only leaves are slow there, so it understates what fewer messages save a produce
 | Build | Time, s | A leaf's CPU, s | A producer's CPU, s |
 |---|---|---|---|
 | Old | 87, 76 | 0.66, 0.51 | 2.14, 1.92 |
-| New | 49, and 67 without the rule for an open parent | 0.35 | 1.43 |
+| New | 49, and 67 in an unpaired run | 0.35 | 1.43 |
 | New, with a large pool's limit | 39 | 0.25 | 0.96 |
+
+## A rule that was withdrawn
+
+A leaf at first left the certificate of an open parent to its poll. With 200 hosts at 100 to 300 times their CPU time, that cut the producers' `FinalRequest`s from 38,745 to 8,187, and the time to a block from 3.9 to 3.6 s.
+On an overloaded machine, `pinned-host` then missed its 3,000 ms to a list in 3 of 8 runs (3,383, 3,598 and 10,212). It passed 3 runs of the old build and 4 without the rule, but the 4 with the rule between those passed too.
+So the cause is not established. That request is a source of certificates that needs no producer, and it stays.
+The rows "Hosts' requests" and "All", and the real runs of 49 and 39 s, were measured with the rule.
 
 ## Limits
 
