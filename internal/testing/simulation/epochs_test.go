@@ -10,6 +10,7 @@ import (
 const shortEpochDuration = 4 * time.Second
 
 func TestSeedsCrossBoundaries(t *testing.T) {
+	t.Parallel()
 	total := runSeeds(t, 0, 24, func(seed uint64) Result {
 		return Run(seed, Options{PipelineDepth: 1 + uint32(seed%2), EpochDuration: shortEpochDuration})
 	})
@@ -19,6 +20,7 @@ func TestSeedsCrossBoundaries(t *testing.T) {
 }
 
 func TestSeedsChangeThePool(t *testing.T) {
+	t.Parallel()
 	total := runSeeds(t, 0, 16, func(seed uint64) Result {
 		return Run(seed, Options{PipelineDepth: 1 + uint32(seed%2), EpochDuration: shortEpochDuration, HasChurn: true, HasLeaves: seed%8 == 7})
 	})
@@ -28,6 +30,7 @@ func TestSeedsChangeThePool(t *testing.T) {
 }
 
 func TestSeedsKeepStakeUnderAttack(t *testing.T) {
+	t.Parallel()
 	total := runSeeds(t, 0, 12, func(seed uint64) Result {
 		return Run(seed, Options{PipelineDepth: 1 + uint32(seed%2), EpochDuration: shortEpochDuration, BlockInterval: 250 * time.Millisecond, HasChurn: true, attacksStake: true})
 	})
@@ -37,6 +40,7 @@ func TestSeedsKeepStakeUnderAttack(t *testing.T) {
 }
 
 func TestSeedsChangeTheProducers(t *testing.T) {
+	t.Parallel()
 	total := runSeeds(t, 0, 8, func(seed uint64) Result {
 		return Run(seed, Options{PipelineDepth: 1 + uint32(seed%2), EpochDuration: shortEpochDuration, ChangesProducers: true, HasChurn: seed%4 == 3})
 	})

@@ -9,6 +9,7 @@ import (
 
 // TestSeeds covers version 3 only with -epoch-duration. These seeds stay within its first epoch.
 func TestSeedsOfVersion3(t *testing.T) {
+	t.Parallel()
 	total := runSeeds(t, 0, 40, func(seed uint64) Result {
 		return Run(seed, Options{PipelineDepth: 1 + uint32(seed%2), EpochDuration: time.Hour})
 	})

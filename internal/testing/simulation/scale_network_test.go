@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -292,23 +293,32 @@ func (k linearSealKey) Sign(message []byte) [len(protocol.Signature{})]byte {
 	return k.scheme.signShare(k.producer, message)
 }
 
+// meterMutex guards the counts of a meteredScheme, because a node that catches up verifies blocks on several goroutines.
+var meterMutex sync.Mutex
+
 type meteredScheme struct {
 	protocol.Scheme
 	cost *producerCost
 }
 
+func (s meteredScheme) addCounts(decodingCount, pairingCount, extraGroupCount int) {
+	meterMutex.Lock()
+	defer meterMutex.Unlock()
+	s.cost.decodingCount, s.cost.pairingCount, s.cost.extraGroupCount = s.cost.decodingCount+decodingCount, s.cost.pairingCount+pairingCount, s.cost.extraGroupCount+extraGroupCount
+}
+
 func (s meteredScheme) DecodeHinted(signature protocol.Signature, hint []byte) (protocol.Point, error) {
-	s.cost.decodingCount++
+	s.addCounts(1, 0, 0)
 	return s.Scheme.DecodeHinted(signature, hint)
 }
 
 func (s meteredScheme) VerifyCheckers(point protocol.Point, groups ...protocol.SignerGroup) bool {
-	s.cost.pairingCount, s.cost.extraGroupCount = s.cost.pairingCount+1, s.cost.extraGroupCount+len(groups)-1
+	s.addCounts(0, 1, len(groups)-1)
 	return s.Scheme.VerifyCheckers(point, groups...)
 }
 
 func (s meteredScheme) ComputeResidual(point protocol.Point, group protocol.SignerGroup) protocol.Residual {
-	s.cost.pairingCount++
+	s.addCounts(0, 1, 0)
 	return s.Scheme.ComputeResidual(point, group)
 }
 

@@ -185,6 +185,7 @@ func (s *summary) requireCoverage(t *testing.T, counters []Counter) {
 
 // TestSeeds covers leaves only with -leaves. These few seeds are part of every run.
 func TestLeafSeeds(t *testing.T) {
+	t.Parallel()
 	total := runSeeds(t, 0, 16, func(seed uint64) Result { return Run(seed, Options{PipelineDepth: 2, HasLeaves: true}) })
 	total.requireCoverage(t, []Counter{counterLeafToLeaf, counterLeafList, counterLeafVoteAfterRestart, counterVoid, counterProgress})
 }
