@@ -190,6 +190,8 @@ func (a *adversary) handleMessage(p *port, sender wire.Peer, message wire.Messag
 		}
 	case *wire.ApprovedEpochRequest:
 		a.sendApproval(p, sender, m.EpochHash)
+	case *wire.EpochStateRequest:
+		a.sendStatePart(p, sender, m)
 	case *wire.FinalRequest:
 		if number := a.observer.getFinalNumber(); !a.isAttacking() && m.Number <= number && number > 0 {
 			if m.Number > 0 {

@@ -124,11 +124,23 @@ func (a *adversary) sealWithRefusedAnnouncement(target *position) bool {
 	return true
 }
 
-// sendApproval answers a request, if the signatures so far make an approval. The adversary serves no proof and no state.
+// sendApproval answers a request, if the signatures so far make an approval. The adversary serves no proof.
 func (a *adversary) sendApproval(p *port, host wire.Peer, hash protocol.Hash) {
 	if state := a.observer.nextStates[hash]; state != nil {
 		if approved := a.observer.assembleApproval(&state.Record); approved != nil {
 			p.Send(approved, host)
 		}
 	}
+}
+
+// sendStatePart serves the announced epoch's state after healing, but only in a seed in which a disk was replaced. The honest
+// approvers may then all have lost the update, and producers that withhold it halt the chain, as they can in other ways.
+func (a *adversary) sendStatePart(p *port, host wire.Peer, request *wire.EpochStateRequest) {
+	state, coverage := a.observer.epochState, a.result.Coverage
+	if a.isAttacking() || coverage[counterOldDisk]+coverage[counterEmptyDisk] == 0 || state == nil || state.Record.Index != request.Index {
+		return
+	}
+	encoded := protocol.Encode(state)
+	rest := encoded[min(int(request.Offset), len(encoded)):]
+	p.Send(&wire.EpochStatePart{Index: request.Index, Offset: request.Offset, Size: uint32(len(encoded)), Data: rest[:min(len(rest), wire.EpochStatePartSize)]}, host)
 }
