@@ -6,4 +6,4 @@ In that seed two honest hosts and a dishonest one approved an update, and both h
 The adversary, which plays all producers and cooperates after healing, never served a table. So the chain halted 7 numbers before the boundary.
 
 An approval guarantees an honest holder only while disks keep what they have synced. Real producers store each update that they check, and serve its table, so this halt needs the lost disks and producers that all withhold. Those can halt the chain anyway.
-No rule changed. `docs/guarantees.md` states the case, and the adversary now serves the table after healing, but only in seeds in which a disk was replaced. In all others the hosts must still manage without it.
+No rule changed. `docs/guarantees.md` states the case, and the adversary now serves the table after healing, but only if a disk was replaced and no honest host holds the table or its update. A reviewer asked for the second condition, since the first alone could hide a fault of downloads between hosts.

@@ -133,13 +133,23 @@ func (a *adversary) sendApproval(p *port, host wire.Peer, hash protocol.Hash) {
 	}
 }
 
-// sendStatePart serves the announced epoch's state after healing, but only in a seed in which a disk was replaced. The honest
-// approvers may then all have lost the update, and producers that withhold it halt the chain, as they can in other ways.
+const counterStateFromAdversary Counter = "epoch_state_lost_by_every_honest_host"
+
+// sendStatePart serves the announced epoch's state after healing, but only if replaced disks have left no honest host
+// with it or its update. Producers that withhold it then halt the chain, as they can in other ways.
 func (a *adversary) sendStatePart(p *port, host wire.Peer, request *wire.EpochStateRequest) {
 	state, coverage := a.observer.epochState, a.result.Coverage
 	if a.isAttacking() || coverage[counterOldDisk]+coverage[counterEmptyDisk] == 0 || state == nil || state.Record.Index != request.Index {
 		return
 	}
+	for _, host := range a.nodes {
+		store := a.observer.openSyncedEpochs(host)
+		update, _ := store.ReadUpdate(state.Record.Hash())
+		if held, _ := store.ReadState(request.Index); update != nil || held != nil {
+			return
+		}
+	}
+	a.count(counterStateFromAdversary)
 	encoded := protocol.Encode(state)
 	rest := encoded[min(int(request.Offset), len(encoded)):]
 	p.Send(&wire.EpochStatePart{Index: request.Index, Offset: request.Offset, Size: uint32(len(encoded)), Data: rest[:min(len(rest), wire.EpochStatePartSize)]}, host)

@@ -19,6 +19,14 @@ func TestSeedsCrossBoundaries(t *testing.T) {
 	}
 }
 
+// In this seed every honest approver of an update gets an old disk. A change of the schedule can move that to another seed.
+func TestSeedInWhichApproversLoseTheirUpdate(t *testing.T) {
+	result := Run(69, Options{PipelineDepth: 2, EpochDuration: shortEpochDuration})
+	if t.Logf("%d parts came from the adversary", result.Coverage[counterStateFromAdversary]); result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}
+
 func TestSeedsChangeThePool(t *testing.T) {
 	t.Parallel()
 	total := runSeeds(t, 0, 16, func(seed uint64) Result {
