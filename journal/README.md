@@ -26,6 +26,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [A slow producer and its own users](slow-producer.md)
 - [Producer recovery](producer-recovery.md)
 - [Lagging sources](lagging-sources.md)
+- [The way in and out under faults](gateways-under-faults.md)
 
 ## Admission and overload
 
@@ -45,6 +46,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Relay: one route rule, and no parity](relay.md)
 - [Relay: erasure-coded shards](relay-erasure-coding.md)
 - [Home producers](home-producers.md)
+- [What a producer sends](producer-traffic.md)
 - [Buckets on the relays before the seal](prepositioned-buckets.md)
 - [Backup committees](backup-committees.md)
 - [One vote message for all buckets](single-vote-message.md)
