@@ -47,6 +47,14 @@ func TestSeedsKeepStakeUnderAttack(t *testing.T) {
 	}
 }
 
+// Among other corruptions, an omitted deposit is too rarely the only reason to refuse an update.
+func TestSeedsCollectEveryDeposit(t *testing.T) {
+	t.Parallel()
+	t.Log(runSeeds(t, 0, 12, func(seed uint64) Result {
+		return Run(seed, Options{PipelineDepth: 1 + uint32(seed%2), EpochDuration: shortEpochDuration, BlockInterval: 250 * time.Millisecond, HasChurn: true, attacksStake: true, omitsDeposits: true})
+	}))
+}
+
 func TestSeedsChangeTheProducers(t *testing.T) {
 	t.Parallel()
 	total := runSeeds(t, 0, 8, func(seed uint64) Result {

@@ -69,7 +69,7 @@ var scriptedEpochBugs = []scriptedBug{
 	{"producers_forge_notices", "testing/simulation", "TestSeedsKeepStakeUnderAttack", []patch{{
 		exchangePath, "unbackedCount+omittedCount == 0", "omittedCount == 0",
 	}}},
-	{"producers_choose_deposits", "testing/simulation", "TestSeedsKeepStakeUnderAttack", []patch{{
+	{"producers_choose_deposits", "testing/simulation", "TestSeedsCollectEveryDeposit", []patch{{
 		"protocol/update.go", "len(update.Deposits) != expected", "len(update.Deposits) > expected",
 	}}},
 	{"every_voter_is_guilty", "consensus/notices", "TestStoredVotesForAnInvalidBucketConvictOnlyItsCommitteeWithOneNoticeForEachDraw", []patch{{

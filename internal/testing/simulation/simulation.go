@@ -137,6 +137,8 @@ type Options struct {
 	ChangesProducers bool
 	// attacksStake adds the phase of stakeAttacks. It needs HasChurn.
 	attacksStake bool
+	// omitsDeposits makes the omission of deposits that phase's only corruption of an update. It needs attacksStake.
+	omitsDeposits bool
 	// hasGenesisHandles gives every process the genesis positions as handles.
 	hasGenesisHandles bool
 	// moneyMutation, if not empty, breaks one rule of the observer's execution.
@@ -224,7 +226,7 @@ func (s *simulation) start(seed uint64, options Options) {
 		s.adversary = startAdversary(s)
 	}
 	if options.attacksStake {
-		s.stakeAttacks = &stakeAttacks{simulation: s}
+		s.stakeAttacks = &stakeAttacks{simulation: s, omitsDeposits: options.omitsDeposits}
 	}
 	s.workload = startWorkload(s)
 	s.scheduleFault()

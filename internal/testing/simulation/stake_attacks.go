@@ -36,6 +36,8 @@ type stakeAttacks struct {
 	exitTime time.Time
 	// lostDeposit has keys that no host has.
 	lostDeposit protocol.Deposit
+	// omitsDeposits is Options.omitsDeposits.
+	omitsDeposits bool
 }
 
 func (a *stakeAttacks) isRunning() bool { return a != nil && a.firstEpochIndex > 0 }
@@ -69,6 +71,10 @@ func (a *stakeAttacks) sendExit() {
 // corruptUpdate suspects every bond that allows it. Early in the epoch's overtime it also omits or forges changes.
 func (a *stakeAttacks) corruptUpdate(update *protocol.Update, table *protocol.BondTable) {
 	isCheating := a.scheduler.Now().Sub(epochs.GetDueTime(a.chain.GetLatestEpoch())) < cheatingDuration
+	if isCheating && a.omitsDeposits {
+		update.Deposits = nil
+		return
+	}
 	if isCheating && a.drawChance(0.7) {
 		clear(update.Exiting)
 		clear(update.Alive)
