@@ -1,25 +1,29 @@
 package client
 
 import (
-	"context"
-	"errors"
 	"math"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// fundsReadCount is how often readFunds asks the producers.
-const fundsReadCount = 3
-
 // spending is the cost of the transfer with a nonce.
 type spending struct{ nonce, cost uint64 }
 
 func addSaturating(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }
 
+// budget tracks what a sender's payments leave of its balance, and selects the fees that the rest can pay.
+type budget struct {
+	sender *Sender
+	// unspentBalance is the balance of the last read, less what has been signed for later nonces.
+	unspentBalance uint64
+	// spendings are those of the closed payments that a read may not reflect yet.
+	spendings []spending
+}
+
 // computeCost returns what an own transfer takes from the balance.
-func (s *Sender) computeCost(transfer *protocol.Transfer) uint64 {
-	if transfer.Recipient == s.address {
+func (b *budget) computeCost(transfer *protocol.Transfer) uint64 {
+	if transfer.Recipient == b.sender.address {
 		return getSenderFee(transfer)
 	}
 	return transfer.Amount + getSenderFee(transfer)
@@ -32,52 +36,28 @@ func getSenderFee(transfer *protocol.Transfer) uint64 {
 	return transfer.Fee
 }
 
-// readFunds sets unspentBalance from a new read of the account, through checkers if the producers do not answer.
-func (s *Sender) readFunds(ctx context.Context) (err error) {
-	readContext, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	retries := backoff{minHedgeDelay, maxRetryDelay}
-	for attempt := 1; ; attempt++ {
-		var account *Account
-		if account, err = s.client.requestAccount(readContext, s.address); err == nil {
-			s.observeAccount(account)
-			return nil
-		}
-		if attempt == fundsReadCount || readContext.Err() != nil || errors.Is(err, errDenied) {
-			break
-		}
-		retries.sleep(readContext, err)
-	}
-	_, checkerError := s.client.RefreshLatestCertificate(ctx)
-	if checkerError == nil {
-		if _, checkerError = s.readAccountThroughCheckers(ctx); checkerError == nil {
-			return nil
-		}
-	}
-	return errors.Join(err, checkerError)
-}
-
 // recordSpending follows the receipt of an open payment, which a read in flight may precede. The caller holds the mutex.
-func (s *Sender) recordSpending(payment *Payment) {
+func (b *budget) recordSpending(payment *Payment) {
 	if payment.State == StateFailed {
-		s.unspentBalance = 0
+		b.unspentBalance = 0
 	}
-	if len(s.spendings) == 2*maxOpenPayments {
-		s.spendings = slices.Delete(s.spendings, 0, maxOpenPayments)
+	if len(b.spendings) == 2*maxOpenPayments {
+		b.spendings = slices.Delete(b.spendings, 0, maxOpenPayments)
 	}
-	s.spendings = append(s.spendings, spending{payment.Transfer.Nonce, s.computeCost(&payment.Transfer)})
+	b.spendings = append(b.spendings, spending{payment.Transfer.Nonce, b.computeCost(&payment.Transfer)})
 }
 
 // resetUnspentBalance runs after account has changed. The caller holds the mutex.
-func (s *Sender) resetUnspentBalance() {
-	s.unspentBalance = s.account.Balance
-	s.spendings = slices.DeleteFunc(s.spendings, func(closed spending) bool { return closed.nonce < s.account.Nonce })
-	for _, closed := range s.spendings {
-		s.unspentBalance -= min(s.unspentBalance, closed.cost)
+func (b *budget) resetUnspentBalance() {
+	s := b.sender
+	b.unspentBalance = s.reader.account.Balance
+	b.spendings = slices.DeleteFunc(b.spendings, func(closed spending) bool { return closed.nonce < s.reader.account.Nonce })
+	for _, closed := range b.spendings {
+		b.unspentBalance -= min(b.unspentBalance, closed.cost)
 	}
 	for nonce, open := range s.byNonce {
-		if nonce >= s.account.Nonce {
-			s.unspentBalance -= min(s.unspentBalance, s.computeCost(&open.payment.Transfer))
+		if nonce >= s.reader.account.Nonce {
+			b.unspentBalance -= min(b.unspentBalance, b.computeCost(&open.payment.Transfer))
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (s *Sender) SendBatch(ctx context.Context, requests []PaymentRequest, onPro
 	}
 	defer callbacks.Wait()
 	defer close(unreported)
-	defer s.endCall(call)
+	defer s.scheduler.endCall(call)
 	if err := checkDistinctKeys(requests); err != nil {
 		return nil, fmt.Errorf("nothing was signed: %w", err)
 	}
@@ -127,11 +127,11 @@ func (s *Sender) beginBatch(ctx context.Context, call *signingCall) error {
 		if err = s.signing.loadSponsorKey(ctx); err != nil {
 			return err
 		}
-		if err = s.readFunds(ctx); err != nil {
+		if err = s.reader.readFunds(ctx); err != nil {
 			return fmt.Errorf("reading the balance: %w", err)
 		}
 		// Another store may have paid a part of the batch. startPayments reports a failure of this search.
-		if s.scanHistory(ctx, slices.ContainsFunc(unsigned, (*PaymentRequest).needsHistory)) != nil && ctx.Err() != nil {
+		if s.history.scanHistory(ctx, slices.ContainsFunc(unsigned, (*PaymentRequest).needsHistory)) != nil && ctx.Err() != nil {
 			return newUnfinishedSearchError(ctx)
 		}
 	}
@@ -143,41 +143,16 @@ func (s *Sender) beginBatch(ctx context.Context, call *signingCall) error {
 	if err := s.checkKinds(unsigned); err != nil {
 		return err
 	}
-	s.beginCall(call, unsigned)
-	available := s.unspentBalance
-	for other := range s.calls {
+	s.scheduler.beginCall(call, unsigned)
+	available := s.budget.unspentBalance
+	for other := range s.scheduler.calls {
 		if other.isBatch && other != call && other.err == nil {
 			available -= min(available, other.unsignedCost)
 		}
 	}
-	if !s.isBatchFunded(call, available) {
-		cost := addSaturating(call.unsignedCost, s.computeReservationFee(call))
+	if !s.budget.isBatchFunded(call, available) {
+		cost := addSaturating(call.unsignedCost, s.budget.computeReservationFee(call))
 		call.err = fmt.Errorf("%w: the batch's %d unpaid payments need %d with their fees, and %d is available", ErrInsufficientFunds, len(unsigned), cost, available)
 	}
 	return call.err
-}
-
-// isBatchFunded reports whether available covers the unsigned requests of call and their reservation. The caller holds the mutex.
-func (s *Sender) isBatchFunded(call *signingCall, available uint64) bool {
-	if available < call.unsignedCost {
-		return false
-	}
-	spare := available - call.unsignedCost
-	return spare >= s.getInternalCost() || s.computeReservationFee(call) == 0
-}
-
-// computeReservationFee returns 0 unless the requests of call still need a reservation. The caller holds the mutex.
-func (s *Sender) computeReservationFee(call *signingCall) uint64 {
-	if open := s.byNonce[s.nonces.Next]; s.options.IsOnlyDevice || open != nil && open.payment.boundReferences != "" {
-		return 0
-	}
-	unboundCount := 0
-	for index := range call.requests {
-		if request := &call.requests[index]; !s.isBound(request) && s.isUnsigned(request) {
-			if unboundCount++; unboundCount == minReservedCount {
-				return s.getInternalCost()
-			}
-		}
-	}
-	return 0
 }

@@ -23,37 +23,38 @@ type binding struct {
 }
 
 // addBinding takes the final reservation that is stored under reference. The caller holds the mutex, as for all methods here.
-func (s *Sender) addBinding(reference protocol.Reference, payment *Payment) {
+func (r *reservationSet) addBinding(reference protocol.Reference, payment *Payment) {
+	s := r.sender
 	added := &binding{*parseReservation(payment.ChainID, &payment.Transfer), reference, map[protocol.Reference]uint64{}}
 	nonce := payment.Transfer.Nonce
 	for bound := range slices.Chunk([]byte(payment.boundReferences), len(reference)) {
 		nonce++
 		added.nonces[protocol.Reference(bound)] = nonce
 	}
-	s.bindings = slices.DeleteFunc(append(s.bindings, added), func(own *binding) bool { return !s.isActive(own.reservation) })
+	r.bindings = slices.DeleteFunc(append(r.bindings, added), func(own *binding) bool { return !r.isActive(own.reservation) })
 	s.nonces.OwnReservations = nil // queued changes share the old list
-	for _, own := range s.bindings {
+	for _, own := range r.bindings {
 		s.nonces.OwnReservations = append(s.nonces.OwnReservations, own.reference)
 	}
 }
 
 // loadBindings restores the bindings that the stored nonces name.
-func (s *Sender) loadBindings() error {
-	for _, reference := range s.nonces.OwnReservations {
-		payment, err := s.journal.loadPayment(reference)
+func (r *reservationSet) loadBindings() error {
+	for _, reference := range r.sender.nonces.OwnReservations {
+		payment, err := r.sender.journal.loadPayment(reference)
 		if err != nil {
 			return err
 		}
-		s.addBinding(reference, payment)
+		r.addBinding(reference, payment)
 	}
 	return nil
 }
 
 // findBinding returns nil unless a transfer for request can still execute under an own reservation, with nonce.
-func (s *Sender) findBinding(request *PaymentRequest) (_ *binding, nonce uint64) {
-	for _, own := range s.bindings {
-		if s.isActive(own.reservation) {
-			if nonce, isBound := own.nonces[s.deriveReference(request.IdempotencyKey)]; isBound && nonce >= s.nonces.Next {
+func (r *reservationSet) findBinding(request *PaymentRequest) (_ *binding, nonce uint64) {
+	for _, own := range r.bindings {
+		if r.isActive(own.reservation) {
+			if nonce, isBound := own.nonces[r.sender.payments.deriveReference(request.IdempotencyKey)]; isBound && nonce >= r.sender.nonces.Next {
 				return own, nonce
 			}
 		}
@@ -61,21 +62,21 @@ func (s *Sender) findBinding(request *PaymentRequest) (_ *binding, nonce uint64)
 	return nil, 0
 }
 
-func (s *Sender) isBound(request *PaymentRequest) bool {
-	own, _ := s.findBinding(request)
+func (r *reservationSet) isBound(request *PaymentRequest) bool {
+	own, _ := r.findBinding(request)
 	return own != nil
 }
 
 // isUsable reports whether own lasts long enough for its keys to be signed behind open payments.
-func (s *Sender) isUsable(own *binding) bool {
-	return own != nil && s.isActive(own.reservation) && s.computeExpiry(max(s.getReservationBlocks()/6, minExpiryBlocks)) <= own.LastNumber
+func (r *reservationSet) isUsable(own *binding) bool {
+	return own != nil && r.isActive(own.reservation) && r.sender.computeExpiry(max(r.getReservationBlocks()/6, minExpiryBlocks)) <= own.LastNumber
 }
 
 // findFirstBinding is findBinding for the first unsigned request of call.
-func (s *Sender) findFirstBinding(call *signingCall) (_ *binding, nonce uint64) {
+func (r *reservationSet) findFirstBinding(call *signingCall) (_ *binding, nonce uint64) {
 	for index := range call.requests {
-		if request := &call.requests[index]; s.isUnsigned(request) {
-			return s.findBinding(request)
+		if request := &call.requests[index]; r.sender.payments.isUnsigned(request) {
+			return r.findBinding(request)
 		}
 	}
 	return nil, 0
@@ -83,19 +84,19 @@ func (s *Sender) findFirstBinding(call *signingCall) (_ *binding, nonce uint64) 
 
 // sortBoundRequests puts the bound requests of a batch in the order of their nonces, before the unbound ones,
 // because a repeated batch may list them in any order.
-func (s *Sender) sortBoundRequests(call *signingCall) {
-	if len(call.requests) < 2 || !slices.ContainsFunc(s.bindings, func(own *binding) bool { return s.isActive(own.reservation) }) {
+func (r *reservationSet) sortBoundRequests(call *signingCall) {
+	if len(call.requests) < 2 || !slices.ContainsFunc(r.bindings, func(own *binding) bool { return r.isActive(own.reservation) }) {
 		return
 	}
-	if own, nonce := s.findFirstBinding(call); own != nil && nonce == s.findFreeNonce() {
+	if own, nonce := r.findFirstBinding(call); own != nil && nonce == r.sender.findFreeNonce() {
 		return
 	}
 	ranks, order, hasBound := make([]uint64, len(call.requests)), make([]int, len(call.requests)), false
 	for index := range call.requests {
 		order[index] = index
-		if request := &call.requests[index]; s.isUnsigned(request) {
+		if request := &call.requests[index]; r.sender.payments.isUnsigned(request) {
 			ranks[index] = math.MaxUint64
-			if own, nonce := s.findBinding(request); own != nil {
+			if own, nonce := r.findBinding(request); own != nil {
 				ranks[index], hasBound = nonce, true
 			}
 		}
@@ -112,26 +113,27 @@ func (s *Sender) sortBoundRequests(call *signingCall) {
 }
 
 // addBoundCall puts call under the nonce of its first unsigned request, if that has a usable binding.
-func (s *Sender) addBoundCall(callsByNonce map[uint64]*signingCall, call *signingCall) {
-	s.sortBoundRequests(call)
-	if own, nonce := s.findFirstBinding(call); s.isUsable(own) && s.byNonce[nonce] == nil && (callsByNonce[nonce] == nil || call.isWaiting) {
+func (r *reservationSet) addBoundCall(callsByNonce map[uint64]*signingCall, call *signingCall) {
+	r.sortBoundRequests(call)
+	if own, nonce := r.findFirstBinding(call); r.isUsable(own) && r.sender.byNonce[nonce] == nil && (callsByNonce[nonce] == nil || call.isWaiting) {
 		callsByNonce[nonce] = call
 	}
 }
 
 // signBoundPayments signs for all waiting calls, in the order of their nonces. It reports whether the next nonce
 // belongs to a call that cannot take it at this moment.
-func (s *Sender) signBoundPayments() (isNonceClaimed bool) {
-	if !slices.ContainsFunc(s.bindings, s.isUsable) || s.checkForeignReservations() != nil {
+func (r *reservationSet) signBoundPayments() (isNonceClaimed bool) {
+	s := r.sender
+	if !slices.ContainsFunc(r.bindings, r.isUsable) || r.checkForeignReservations() != nil {
 		return false
 	}
 	callsByNonce := map[uint64]*signingCall{}
-	for call := range s.calls {
-		s.addBoundCall(callsByNonce, call)
+	for call := range s.scheduler.calls {
+		r.addBoundCall(callsByNonce, call)
 	}
-	fillerLimit, defaultFee := uint64(max(minFillerLimit, len(callsByNonce))), s.computeDefaultFee(0)
-	if spare, _ := s.computeSpareBalance(); s.getInternalCost() > 0 {
-		fillerLimit = min(fillerLimit, spare/s.getInternalCost())
+	fillerLimit, defaultFee := uint64(max(minFillerLimit, len(callsByNonce))), s.budget.computeDefaultFee(0)
+	if spare, _ := s.budget.computeSpareBalance(); s.budget.getInternalCost() > 0 {
+		fillerLimit = min(fillerLimit, spare/s.budget.getInternalCost())
 	}
 	for {
 		gapSize, nonce := uint64(0), s.findFreeNonce()
@@ -141,24 +143,25 @@ func (s *Sender) signBoundPayments() (isNonceClaimed bool) {
 			}
 		}
 		call := callsByNonce[nonce]
-		if !call.isWaiting || s.checkUnpaid(call) != nil {
+		if !call.isWaiting || s.scheduler.checkUnpaid(call) != nil {
 			return true
 		}
 		delete(callsByNonce, nonce)
 		if fillerLimit -= gapSize; gapSize > 0 {
 			defaultFee = s.client.getMinFee() // the surcharge came from the same spare balance
 		}
-		if err := s.signBoundRequests(call, defaultFee); err != nil {
+		if err := r.signBoundRequests(call, defaultFee); err != nil {
 			call.isWaiting, call.err = false, err
 		} else {
-			s.addBoundCall(callsByNonce, call)
+			r.addBoundCall(callsByNonce, call)
 		}
-		s.broadcastIdleSignal()
+		s.scheduler.broadcastIdleSignal()
 	}
 }
 
 // signBoundRequests signs the first unsigned requests of call whose nonces are consecutive, and fills the gap below them.
-func (s *Sender) signBoundRequests(call *signingCall, defaultFee uint64) error {
+func (r *reservationSet) signBoundRequests(call *signingCall, defaultFee uint64) error {
+	s := r.sender
 	trackers, unsigned, err := s.findPayments(call.getChunk())
 	if err != nil {
 		return err
@@ -166,7 +169,7 @@ func (s *Sender) signBoundRequests(call *signingCall, defaultFee uint64) error {
 	var own *binding
 	var firstNonce uint64
 	if len(unsigned) > 0 {
-		own, firstNonce = s.findBinding(unsigned[0])
+		own, firstNonce = r.findBinding(unsigned[0])
 	}
 	if own == nil { // the chunk is signed, or the reservation has just ended
 		s.signChunk(call, trackers, 0, defaultFee, noExpiryLimit)
@@ -174,7 +177,7 @@ func (s *Sender) signBoundRequests(call *signingCall, defaultFee uint64) error {
 	}
 	count := 0
 	for ; count < len(unsigned) && s.byNonce[firstNonce+uint64(count)] == nil; count++ {
-		if next, nonce := s.findBinding(unsigned[count]); next != own || nonce != firstNonce+uint64(count) {
+		if next, nonce := r.findBinding(unsigned[count]); next != own || nonce != firstNonce+uint64(count) {
 			break
 		}
 	}

@@ -28,17 +28,26 @@ type change struct {
 	outgoing *outgoingTransfer
 }
 
-// commitChanges writes all queued changes together, and only then shows them and sends their transfers.
+// commitQueue makes a sender's changes durable before a caller or an endpoint sees them.
+type commitQueue struct {
+	sender *Sender
+	// changes await the next write, oldest first.
+	changes []change
+	signal  chan struct{}
+}
+
+// run writes all queued changes together, and only then shows them and sends their transfers.
 // A failure stops the sender, because the write may or may not have taken effect.
-func (s *Sender) commitChanges() {
+func (q *commitQueue) run() {
+	s := q.sender
 	for s.lifetime.Err() == nil {
 		s.mutex.Lock()
-		changes, account := s.changes[:min(len(s.changes), maxSegmentChanges)], s.account
-		s.changes = s.changes[len(changes):]
+		changes, account := q.changes[:min(len(q.changes), maxSegmentChanges)], s.reader.account
+		q.changes = q.changes[len(changes):]
 		s.mutex.Unlock()
 		if len(changes) == 0 {
 			select {
-			case <-s.commitSignal:
+			case <-q.signal:
 			case <-s.lifetime.Done():
 			}
 			continue
@@ -52,15 +61,16 @@ func (s *Sender) commitChanges() {
 			s.stop(err)
 			return
 		}
-		s.publishChanges(changes)
+		q.publishChanges(changes)
 		for batch := range slices.Chunk(slices.DeleteFunc(changes, func(written change) bool { return written.outgoing == nil }), api.MaxBatchSize) {
-			s.tasks.Go(s.newDelivery(batch).run)
+			s.tasks.Go(q.newDelivery(batch).run)
 		}
 		timing.Sleep(s.lifetime, minWriteInterval-time.Since(startTime))
 	}
 }
 
-func (s *Sender) publishChanges(changes []change) {
+func (q *commitQueue) publishChanges(changes []change) {
+	s := q.sender
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, written := range changes {
@@ -78,16 +88,17 @@ func (s *Sender) publishChanges(changes []change) {
 			close(t.firstWrite)
 		}
 		if !t.stored.State.IsOpen() {
-			if close(t.lastWrite); s.byReference[t.reference] == t {
-				delete(s.byReference, t.reference)
+			if close(t.lastWrite); s.payments.byReference[t.reference] == t {
+				delete(s.payments.byReference, t.reference)
 			}
 		}
 	}
 }
 
-func (s *Sender) newDelivery(batch []change) *delivery {
+func (q *commitQueue) newDelivery(batch []change) *delivery {
+	s := q.sender
 	c, startTime := s.client, time.Now()
-	d := &delivery{client: c, inclusionDelay: cmp.Or(s.options.InclusionDelay, c.getInclusionDelay()), getFunds: s.getFunds, onAlarm: s.stop}
+	d := &delivery{client: c, inclusionDelay: cmp.Or(s.options.InclusionDelay, c.getInclusionDelay()), getFunds: s.reader.getFunds, onAlarm: s.stop}
 	d.onPoll = func() uint64 {
 		// Endpoints that do not answer look like a halt, and neither ends a payment.
 		isHalted := min(time.Since(startTime), c.verifier.getTimeSinceAdvance()) > c.getHaltTimeout()
@@ -98,7 +109,7 @@ func (s *Sender) newDelivery(batch []change) *delivery {
 				sent.tracker.applyPoll(isHalted)
 			}
 		}
-		sendSignal(s.resolveSignal)
+		sendSignal(s.resolver.signal)
 		return s.nonces.Next + maxListedPayments - 1
 	}
 	s.mutex.Lock()

@@ -6,18 +6,9 @@ import (
 	"time"
 )
 
-// estimateLatestNumber allows for the blocks since the sender last saw the chain. The caller holds the mutex.
-func (s *Sender) estimateLatestNumber() uint64 {
-	latest := s.client.getLatestNumber()
-	if age := time.Since(s.proofTime); age > 0 && age < maxProofAge+requestTimeout {
-		return max(latest, s.proofNumber+uint64(age/s.client.chain.GetLatestEpoch().BlockInterval()))
-	}
-	return latest
-}
-
 // computeExpiry returns the number that is blockCount blocks, or the default, after the latest. The caller holds the mutex.
 func (s *Sender) computeExpiry(blockCount uint64) uint64 {
-	latest := s.estimateLatestNumber()
+	latest := s.reader.estimateLatestNumber()
 	blockCount = cmp.Or(blockCount, max(uint64(defaultExpiry/s.client.chain.GetLatestEpoch().BlockInterval()), minExpiryBlocks))
 	return latest + min(blockCount, math.MaxUint64-latest)
 }

@@ -18,7 +18,7 @@ func SaveCheckpoint(ctx context.Context, c *Client, checkpoint Checkpoint) error
 func CountCalls(sender *Sender) int {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
-	return len(sender.calls)
+	return len(sender.scheduler.calls)
 }
 
 // HoldConfirmedNonce puts sender in the state of a stream of payments, with a confirmed nonce and a running call, until release.
@@ -26,6 +26,6 @@ func HoldConfirmedNonce(sender *Sender) (release func()) {
 	call := &signingCall{}
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
-	sender.calls[call], sender.isNonceConfirmed = struct{}{}, true
-	return func() { sender.endCall(call) }
+	sender.scheduler.calls[call], sender.confirmation.isConfirmed = struct{}{}, true
+	return func() { sender.scheduler.endCall(call) }
 }

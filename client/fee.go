@@ -2,14 +2,9 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"math"
-	"time"
 )
-
-// feeReadTimeout bounds the read that readBalanceIfLow adds to a payment.
-const feeReadTimeout = time.Second
 
 // balanceRead is the state of a single payment's read of the balance.
 type balanceRead uint8
@@ -23,74 +18,52 @@ const (
 )
 
 // getLeastCost returns what request takes from the balance at its least fee.
-func (s *Sender) getLeastCost(request *PaymentRequest) uint64 {
-	if s.isSponsored(request) {
+func (b *budget) getLeastCost(request *PaymentRequest) uint64 {
+	if b.sender.isSponsored(request) {
 		return request.Amount
 	}
-	return request.Amount + s.getFee(request)
+	return request.Amount + b.sender.getFee(request)
 }
 
 // getInternalCost returns what a reservation, a confirmation or a gap filler takes from the balance at the least fee.
-func (s *Sender) getInternalCost() uint64 { return s.getLeastCost(&PaymentRequest{}) }
+func (b *budget) getInternalCost() uint64 { return b.getLeastCost(&PaymentRequest{}) }
 
 // getLeastBalance returns the balance below which no block takes a transfer for request, or a sponsor would pay for a failure.
-func (s *Sender) getLeastBalance(request *PaymentRequest) uint64 {
-	if s.isSponsored(request) {
+func (b *budget) getLeastBalance(request *PaymentRequest) uint64 {
+	if b.sender.isSponsored(request) {
 		return request.Amount
 	}
-	return max(s.getFee(request), 1)
-}
-
-// readBalanceIfLow reads the account unless prepareToSign has just done so, or the known balance covers the fee of request.
-func (s *Sender) readBalanceIfLow(ctx context.Context, request *PaymentRequest, prepared preparation) balanceRead {
-	s.mutex.Lock()
-	isFunded := s.unspentBalance >= s.getLeastBalance(request)
-	s.mutex.Unlock()
-	switch {
-	case prepared.refusal != nil:
-		return balanceUnavailable
-	case !prepared.isNonceAssumed:
-		return balanceProven
-	case isFunded:
-		return balanceUnread
-	}
-	ctx, cancel := context.WithTimeout(ctx, feeReadTimeout)
-	defer cancel()
-	account, err := s.client.requestAccount(ctx, s.address)
-	if err != nil {
-		return balanceUnavailable
-	}
-	s.observeAccount(account)
-	return balanceProven
+	return max(b.sender.getFee(request), 1)
 }
 
 // checkFeeIsFunded fails if the account is empty or cannot pay the fee of request after the sender's earlier payments.
 // No block would take that transfer, so it would stay open and execute after a later deposit. The caller holds the mutex.
-func (s *Sender) checkFeeIsFunded(request *PaymentRequest, read balanceRead) error {
-	leastBalance := s.getLeastBalance(request)
-	if s.unspentBalance >= leastBalance || read == balanceUnavailable {
+func (b *budget) checkFeeIsFunded(request *PaymentRequest, read balanceRead) error {
+	leastBalance := b.getLeastBalance(request)
+	if b.unspentBalance >= leastBalance || read == balanceUnavailable {
 		return nil
 	} else if read == balanceUnread {
 		return errBalanceChanged
 	}
-	if balance := s.predictBalance(); balance < leastBalance {
+	if balance := b.predictBalance(); balance < leastBalance {
 		return fmt.Errorf("%w: account %s has %d available at block %d, and the amount is %d with a fee of %d",
-			ErrInsufficientFunds, s.address, balance, s.account.Certificate.Header.Number, request.Amount, s.getLeastCost(request)-request.Amount)
+			ErrInsufficientFunds, b.sender.address, balance, b.sender.reader.account.Certificate.Header.Number, request.Amount, b.getLeastCost(request)-request.Amount)
 	}
 	return nil
 }
 
 // predictBalance is unspentBalance, except that a payment above the balance fails and takes only its fee. The caller holds the mutex.
-func (s *Sender) predictBalance() uint64 {
-	balance, nonce := s.account.Balance, s.account.Nonce
-	for _, closed := range s.spendings {
+func (b *budget) predictBalance() uint64 {
+	s := b.sender
+	balance, nonce := s.reader.account.Balance, s.reader.account.Nonce
+	for _, closed := range b.spendings {
 		if nonce = max(nonce, closed.nonce+1); closed.cost <= balance {
 			balance -= closed.cost
 		}
 	}
 	for ; s.byNonce[nonce] != nil; nonce++ {
 		if transfer := &s.byNonce[nonce].payment.Transfer; transfer.Amount+getSenderFee(transfer) <= balance {
-			balance -= s.computeCost(transfer)
+			balance -= b.computeCost(transfer)
 		} else {
 			balance -= min(balance, getSenderFee(transfer))
 		}
@@ -99,27 +72,54 @@ func (s *Sender) predictBalance() uint64 {
 }
 
 // getFeeLimit returns the most that a request without a fee pays.
-func (s *Sender) getFeeLimit() uint64 {
-	return cmp.Or(s.options.MaxFee, smallFeeFactor*min(max(s.client.getMinFee(), 1), math.MaxUint64/smallFeeFactor))
+func (b *budget) getFeeLimit() uint64 {
+	return cmp.Or(b.sender.options.MaxFee, smallFeeFactor*min(max(b.sender.client.getMinFee(), 1), math.MaxUint64/smallFeeFactor))
 }
 
 // computeDefaultFee returns the fee for a request that names none: the going fee, as far as the limit allows and the
 // balance still covers every waiting request and extraCount transfers of the sender's own. The caller holds the mutex.
-func (s *Sender) computeDefaultFee(extraCount uint64) uint64 {
+func (b *budget) computeDefaultFee(extraCount uint64) uint64 {
+	s := b.sender
 	minFee := s.client.getMinFee()
-	surcharge := max(min(s.client.endpoints.goingFee.Load(), s.getFeeLimit()), minFee) - minFee
+	surcharge := max(min(s.client.endpoints.goingFee.Load(), b.getFeeLimit()), minFee) - minFee
 	if surcharge == 0 || s.options.Sponsor != nil {
 		return minFee + surcharge
 	}
-	spare, count := s.computeSpareBalance()
+	spare, count := b.computeSpareBalance()
 	return minFee + min(surcharge, (spare-min(spare, extraCount*minFee))/max(count+extraCount, 1))
 }
 
 // computeSpareBalance returns what the waiting requests leave at their least fee, and their count. The caller holds the mutex.
-func (s *Sender) computeSpareBalance() (spare, requestCount uint64) {
-	spare = s.unspentBalance
-	for call := range s.calls {
+func (b *budget) computeSpareBalance() (spare, requestCount uint64) {
+	spare = b.unspentBalance
+	for call := range b.sender.scheduler.calls {
 		spare, requestCount = spare-min(spare, call.unsignedCost), requestCount+uint64(max(call.unsignedCount, 0))
 	}
 	return spare, requestCount
+}
+
+// isBatchFunded reports whether available covers the unsigned requests of call and their reservation. The caller holds the mutex.
+func (b *budget) isBatchFunded(call *signingCall, available uint64) bool {
+	if available < call.unsignedCost {
+		return false
+	}
+	spare := available - call.unsignedCost
+	return spare >= b.getInternalCost() || b.computeReservationFee(call) == 0
+}
+
+// computeReservationFee returns 0 unless the requests of call still need a reservation. The caller holds the mutex.
+func (b *budget) computeReservationFee(call *signingCall) uint64 {
+	s := b.sender
+	if open := s.byNonce[s.nonces.Next]; s.options.IsOnlyDevice || open != nil && open.payment.boundReferences != "" {
+		return 0
+	}
+	unboundCount := 0
+	for index := range call.requests {
+		if request := &call.requests[index]; !s.reservations.isBound(request) && s.payments.isUnsigned(request) {
+			if unboundCount++; unboundCount == minReservedCount {
+				return b.getInternalCost()
+			}
+		}
+	}
+	return 0
 }

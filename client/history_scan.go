@@ -55,21 +55,31 @@ type scanPosition struct {
 	receipts []*Receipt
 }
 
+// historyScanner reads a sender's final transfers, to find the payments and nonces that its store lacks.
+type historyScanner struct {
+	sender *Sender
+	// scans admits one scan at a time.
+	scans *sharedRequest
+	// reservationScanNonce is the end of the nonces that scanForReservations has tried.
+	reservationScanNonce uint64
+}
+
 // scanHistory stores the sender's final transfers from the lowest nonce of an open payment on, and closes those payments.
 // With needsUnrecorded it also covers every nonce that was used outside this store.
-func (s *Sender) scanHistory(ctx context.Context, needsUnrecorded bool) error {
-	return s.runScan(ctx, func(scan *historyScan) {
+func (h *historyScanner) scanHistory(ctx context.Context, needsUnrecorded bool) error {
+	return h.runScan(ctx, func(scan *historyScan) {
 		if needsUnrecorded {
-			scan.firstNonce, scan.earlier, scan.writeTime = min(scan.firstNonce, s.advanceRecordedNonce()), s.nonces.Search, time.Now()
+			scan.firstNonce, scan.earlier, scan.writeTime = min(scan.firstNonce, h.sender.advanceRecordedNonce()), h.sender.nonces.Search, time.Now()
 		}
 	})
 }
 
 // scanForReservations reads the transfers of other devices as far back as a reservation lasts, which a new key would skip.
 // A failure risks no double payment, so the scan has a short timeout and is not repeated for the same nonces.
-func (s *Sender) scanForReservations(ctx context.Context) {
+func (h *historyScanner) scanForReservations(ctx context.Context) {
+	s := h.sender
 	s.mutex.Lock()
-	isScanned := max(s.advanceRecordedNonce(), s.reservationScanNonce) >= s.nonces.Next
+	isScanned := max(s.advanceRecordedNonce(), h.reservationScanNonce) >= s.nonces.Next
 	s.mutex.Unlock()
 	if isScanned {
 		return
@@ -77,22 +87,23 @@ func (s *Sender) scanForReservations(ctx context.Context) {
 	scanContext, cancel := context.WithTimeout(ctx, requestTimeout/4)
 	defer cancel()
 	var endNonce uint64
-	_ = s.runScan(scanContext, func(scan *historyScan) {
-		scan.firstNonce, endNonce = min(scan.firstNonce, max(s.nonces.Recorded, s.reservationScanNonce)), scan.endNonce
+	_ = h.runScan(scanContext, func(scan *historyScan) {
+		scan.firstNonce, endNonce = min(scan.firstNonce, max(s.nonces.Recorded, h.reservationScanNonce)), scan.endNonce
 		if latest := s.client.getLatestNumber(); scan.lowestOpenNonce == scan.endNonce {
-			scan.minNumber = latest - min(latest, s.getReservationBlocks())
+			scan.minNumber = latest - min(latest, s.reservations.getReservationBlocks())
 		}
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if ctx.Err() == nil {
-		s.reservationScanNonce = max(s.reservationScanNonce, endNonce)
+		h.reservationScanNonce = max(h.reservationScanNonce, endNonce)
 	}
 }
 
 // runScan scans the nonces of the open payments, and those that extendScan adds while it holds the mutex.
-func (s *Sender) runScan(ctx context.Context, extendScan func(*historyScan)) error {
-	return s.scans.run(ctx, -1, func(ctx context.Context) error {
+func (h *historyScanner) runScan(ctx context.Context, extendScan func(*historyScan)) error {
+	s := h.sender
+	return h.scans.run(ctx, -1, func(ctx context.Context) error {
 		s.mutex.Lock()
 		scan := &historyScan{endNonce: s.nonces.Next, lowestOpenNonce: s.nonces.Next, position: &scanPosition{nonce: s.nonces.Next}}
 		for nonce := range s.byNonce {
@@ -104,9 +115,9 @@ func (s *Sender) runScan(ctx context.Context, extendScan func(*historyScan)) err
 		isPruned := !scan.writeTime.IsZero() && s.nonces.Recorded < s.nonces.Passed
 		scan.allowsStale = !isPruned
 		s.mutex.Unlock()
-		defer s.closeReplacedPayments(scan.endNonce)
+		defer h.closeReplacedPayments(scan.endNonce)
 		endpoints := s.client.endpoints.listEndpoints(api.RoleProducer)
-		hasUsedCursor, err := s.walkHistory(ctx, scan, endpoints)
+		hasUsedCursor, err := h.walkHistory(ctx, scan, endpoints)
 		// Nothing proves a cursor. One endpoint's may have led all of them past a transfer that it omitted.
 		scan.earlier = nil
 		if err != nil && isPruned {
@@ -115,8 +126,8 @@ func (s *Sender) runScan(ctx context.Context, extendScan func(*historyScan)) err
 		hasAnswer := false
 		for index := 0; err != nil && (hasUsedCursor || isPruned) && index < len(endpoints) && ctx.Err() == nil; index++ {
 			scan.position = &scanPosition{nonce: scan.position.nonce}
-			hasNonce := isPruned && s.hasReachedNonce(ctx, endpoints[index], scan.position.nonce)
-			_, retryError := s.walkHistory(ctx, scan, endpoints[index:index+1])
+			hasNonce := isPruned && h.hasReachedNonce(ctx, endpoints[index], scan.position.nonce)
+			_, retryError := h.walkHistory(ctx, scan, endpoints[index:index+1])
 			if retryError == nil {
 				return nil
 			}
@@ -128,22 +139,23 @@ func (s *Sender) runScan(ctx context.Context, extendScan func(*historyScan)) err
 			s.mutex.Lock()
 			s.nonces.Recorded = max(s.nonces.Recorded, s.nonces.Passed)
 			s.mutex.Unlock()
-			return errors.Join(err, s.recordHistory(&scanPosition{nonce: scan.position.nonce}, scan.endNonce))
+			return errors.Join(err, h.recordHistory(&scanPosition{nonce: scan.position.nonce}, scan.endNonce))
 		}
 		return err
 	})
 }
 
 // hasReachedNonce reports whether endpoint proves a nonce of at least nonce. One that lags may not have a transfer yet.
-func (s *Sender) hasReachedNonce(ctx context.Context, endpoint *Endpoint, nonce uint64) bool {
+func (h *historyScanner) hasReachedNonce(ctx context.Context, endpoint *Endpoint, nonce uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	account, err := s.client.readAccount(ctx, endpoint, s.address, 0)
+	account, err := h.sender.client.readAccount(ctx, endpoint, h.sender.address, 0)
 	return err == nil && account.Nonce >= nonce
 }
 
 // walkHistory advances scan to its end, and takes each page from any of endpoints.
-func (s *Sender) walkHistory(ctx context.Context, scan *historyScan, endpoints []*Endpoint) (hasUsedCursor bool, err error) {
+func (h *historyScanner) walkHistory(ctx context.Context, scan *historyScan, endpoints []*Endpoint) (hasUsedCursor bool, err error) {
+	s := h.sender
 	countReceipts := func(next *scanPosition) uint64 { return uint64(len(next.receipts)) }
 	for err == nil && scan.position.nonce > scan.firstNonce && (scan.position.last == nil || scan.position.last.Certificate.Header.Number >= scan.minNumber) {
 		var next *scanPosition
@@ -155,15 +167,15 @@ func (s *Sender) walkHistory(ctx context.Context, scan *historyScan, endpoints [
 			}
 			hasUsedCursor = hasUsedCursor || position.cursor != ""
 			next, err = requestVerified(ctx, s.client, endpoints, s.client.pageTimer, countReceipts, func(ctx context.Context, endpoint *Endpoint) (*scanPosition, error) {
-				return s.scanPage(ctx, endpoint, position, scan.firstNonce, scan.allowsStale)
+				return h.scanPage(ctx, endpoint, position, scan.firstNonce, scan.allowsStale)
 			})
 		}
 		if next != nil {
-			if err := s.recordHistory(next, scan.endNonce); err != nil {
+			if err := h.recordHistory(next, scan.endNonce); err != nil {
 				return false, err
 			}
 			if scan.position = next; err == nil {
-				s.recordSearchProgress(scan)
+				h.recordSearchProgress(scan)
 			}
 		}
 	}
@@ -171,7 +183,8 @@ func (s *Sender) walkHistory(ctx context.Context, scan *historyScan, endpoints [
 }
 
 // recordSearchProgress lets a later call, also of another process, continue a search that outlasts this one.
-func (s *Sender) recordSearchProgress(scan *historyScan) {
+func (h *historyScanner) recordSearchProgress(scan *historyScan) {
+	s := h.sender
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, t := range s.byNonce {
@@ -188,13 +201,14 @@ func (s *Sender) recordSearchProgress(scan *historyScan) {
 		s.nonces.Search = &searchProgress{scan.position.nonce, scan.endNonce, scan.position.cursor}
 	}
 	if mustWrite {
-		scan.writeTime, s.changes = time.Now(), append(s.changes, change{nonces: s.signing.getStorableNonces()})
-		sendSignal(s.commitSignal)
+		scan.writeTime, s.commits.changes = time.Now(), append(s.commits.changes, change{nonces: s.signing.getStorableNonces()})
+		sendSignal(s.commits.signal)
 	}
 }
 
 // scanPage returns the next position, together with an error if the endpoint's history cannot reach firstNonce.
-func (s *Sender) scanPage(ctx context.Context, endpoint *Endpoint, position *scanPosition, firstNonce uint64, allowsStale bool) (*scanPosition, error) {
+func (h *historyScanner) scanPage(ctx context.Context, endpoint *Endpoint, position *scanPosition, firstNonce uint64, allowsStale bool) (*scanPosition, error) {
+	s := h.sender
 	page, err := s.client.readPaymentPage(ctx, endpoint, s.address, position.cursor, scanPageSize, allowsStale)
 	if err != nil {
 		return nil, err
@@ -222,7 +236,8 @@ func (s *Sender) scanPage(ctx context.Context, endpoint *Endpoint, position *sca
 }
 
 // recordHistory stores a page's transfers under their references. The scan began below endNonce.
-func (s *Sender) recordHistory(position *scanPosition, endNonce uint64) error {
+func (h *historyScanner) recordHistory(position *scanPosition, endNonce uint64) error {
+	s := h.sender
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, receipt := range position.receipts {
@@ -235,21 +250,21 @@ func (s *Sender) recordHistory(position *scanPosition, endNonce uint64) error {
 		transfer, isExecuted := &receipt.Proof.Transfer, receipt.Proof.Result == protocol.ResultExecuted
 		_, reference := protocol.SplitMemo(transfer.Memo)
 		if reference == nil {
-			if err := s.loadVersion1Transfers(); err != nil {
+			if err := s.version1.loadTransfers(); err != nil {
 				return err
 			}
-			if !isExecuted || s.version1IDs[receipt.ID] { // the store knows the key of an own transfer
+			if !isExecuted || s.version1.transferIDs[receipt.ID] { // the store knows the key of an own transfer
 				continue
 			}
-			reference = new(s.deriveTermsReference(transfer.Recipient, transfer.Amount, transfer.Memo))
+			reference = new(s.payments.deriveTermsReference(transfer.Recipient, transfer.Amount, transfer.Memo))
 		}
 		if form, exists := findKeyFormInMemo(transfer); exists { // lookups precede the write
 			s.journal.addKeyForm(form)
 		}
-		known, err := s.findByReference(*reference)
+		known, err := s.payments.findByReference(*reference)
 		isOwn := known != nil && known.payment.Receipt != nil && known.payment.boundReferences != ""
 		if reserved := parseReservation(receipt.Certificate.Header.ChainID, transfer); reserved != nil && !isOwn {
-			s.addForeignReservation(*reserved)
+			s.reservations.addForeignReservation(*reserved)
 		}
 		switch {
 		case err != nil:
@@ -259,22 +274,22 @@ func (s *Sender) recordHistory(position *scanPosition, endNonce uint64) error {
 				known.duplicate = receipt
 			}
 		case known == nil || isExecuted && known.payment.State != StateFinal:
-			s.trackReceipt(*reference, receipt)
+			s.payments.trackReceipt(*reference, receipt)
 		}
 	}
-	if position.nonce <= s.nonces.Recorded && !s.hasUnstoredDuplicate() {
+	if position.nonce <= s.nonces.Recorded && !h.hasUnstoredDuplicate() {
 		s.nonces.Recorded, s.nonces.Search = max(s.nonces.Recorded, endNonce), nil
 	}
-	if len(s.changes) > 0 { // the history may be pruned before the next payment would store this progress
-		s.changes[len(s.changes)-1].nonces = s.signing.getStorableNonces()
+	if len(s.commits.changes) > 0 { // the history may be pruned before the next payment would store this progress
+		s.commits.changes[len(s.commits.changes)-1].nonces = s.signing.getStorableNonces()
 	}
 	return nil
 }
 
 // hasUnstoredDuplicate reports whether an open payment has a duplicate that a restart would forget. One with a replacement
 // closes only by a scan, which finds the duplicate again. The caller holds the mutex.
-func (s *Sender) hasUnstoredDuplicate() bool {
-	for _, t := range s.byNonce {
+func (h *historyScanner) hasUnstoredDuplicate() bool {
+	for _, t := range h.sender.byNonce {
 		if t.duplicate != nil && t.replacement == nil {
 			return true
 		}
@@ -284,10 +299,11 @@ func (s *Sender) hasUnstoredDuplicate() bool {
 
 // closeReplacedPayments runs only after a whole scan, because another device may have paid the same order under any
 // of the scanned nonces, which are below endNonce.
-func (s *Sender) closeReplacedPayments(endNonce uint64) {
+func (h *historyScanner) closeReplacedPayments(endNonce uint64) {
+	s := h.sender
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isReserved := s.checkForeignReservations() != nil
+	isReserved := s.reservations.checkForeignReservations() != nil
 	for _, t := range s.byNonce {
 		next, replacement := t.payment, t.replacement
 		if t.replacement = nil; replacement == nil {
@@ -295,7 +311,7 @@ func (s *Sender) closeReplacedPayments(endNonce uint64) {
 		}
 		var err error
 		if t.duplicate == nil {
-			t.duplicate, err = s.findExecutedForm(next.IdempotencyKey)
+			t.duplicate, err = s.payments.findExecutedForm(next.IdempotencyKey)
 		}
 		replaced := next
 		replaced.State, replaced.Replacement = StateReplaced, replacement
@@ -304,7 +320,7 @@ func (s *Sender) closeReplacedPayments(endNonce uint64) {
 			next.setReceipt(t.duplicate)
 		case isReserved && !t.isInternal():
 			continue // the other device may be about to pay the order
-		case t.duplicate == nil && err == nil && s.canSignAgain(t, replacement, endNonce):
+		case t.duplicate == nil && err == nil && h.canSignAgain(t, replacement, endNonce):
 			next, t.preparation, t.searchTime, t.replaced = *s.signRequest(&t.request, noExpiryLimit), preparation{}, time.Time{}, &replaced
 		default:
 			next = replaced
@@ -315,8 +331,9 @@ func (s *Sender) closeReplacedPayments(endNonce uint64) {
 
 // canSignAgain reports whether a replaced payment gets a new nonce. The caller must not get a failure because the sender
 // saved the read of the nonce, or because another device ran a batch. The caller holds the mutex.
-func (s *Sender) canSignAgain(t *tracker, replacement *Receipt, endNonce uint64) bool {
+func (h *historyScanner) canSignAgain(t *tracker, replacement *Receipt, endNonce uint64) bool {
+	s := h.sender
 	isRetryable := t.isNonceAssumed || t.request.IdempotencyKey != "" && parseReservation(t.payment.ChainID, &replacement.Proof.Transfer) != nil
-	isProvablyUnpaid := endNonce == s.nonces.Next && (!t.request.needsHistory() || s.advanceRecordedNonce() >= endNonce) && s.checkSameTerms(&t.request) == nil
-	return isRetryable && t.request.prepared == nil && isProvablyUnpaid && !s.hasHighFee(&t.request) && (s.canPipeline() || len(s.byNonce) == 1)
+	isProvablyUnpaid := endNonce == s.nonces.Next && (!t.request.needsHistory() || s.advanceRecordedNonce() >= endNonce) && s.payments.checkSameTerms(&t.request) == nil
+	return isRetryable && t.request.prepared == nil && isProvablyUnpaid && !s.hasHighFee(&t.request) && (s.confirmation.canPipeline() || len(s.byNonce) == 1)
 }

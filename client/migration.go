@@ -20,78 +20,92 @@ type version1SenderRecord struct {
 	Open         []*paymentRecord `json:"open"`
 }
 
-// loadVersion1Sender returns the open payments. It trusts no stored nonce, because that has neither a checksum nor a
+// version1Store reads a sender's records of version 1, and corrects the nonces that earlier versions stored.
+type version1Store struct {
+	client    *Client
+	journal   *journal
+	publicKey protocol.PublicKey
+	address   protocol.Address
+	// nonces are the sender's, and are changed only while it opens.
+	nonces *nonceState
+	// transferIDs are the transfers that this store signed under version 0.1. It is nil until they are needed.
+	transferIDs map[protocol.Hash]bool
+	// keyForms are the keys of those transfers that are not canonical.
+	keyForms []string
+}
+
+// loadSender returns the open payments. It trusts no stored nonce, because that has neither a checksum nor a
 // proof: the next payment reads the nonce.
-func (s *Sender) loadVersion1Sender() (map[protocol.Reference]*Payment, error) {
-	key, open := formatSenderKey(s.address), map[protocol.Reference]*Payment{}
-	record, err := loadRecord[version1SenderRecord](s.client.config.Store, key, uncheckedVersion)
+func (v *version1Store) loadSender() (map[protocol.Reference]*Payment, error) {
+	key, open := formatSenderKey(v.address), map[protocol.Reference]*Payment{}
+	record, err := loadRecord[version1SenderRecord](v.client.config.Store, key, uncheckedVersion)
 	if record == nil {
 		return nil, err
 	}
-	s.nonces = nonceState{Recorded: record.NextNonce}
+	*v.nonces = nonceState{Recorded: record.NextNonce}
 	for _, stored := range record.Open {
-		payment, err := s.verifyVersion1Payment(stored)
+		payment, err := v.verifyPayment(stored)
 		if err != nil {
 			return nil, newDamageError(key, err)
 		}
-		s.nonces.Recorded = max(s.nonces.Recorded, payment.Transfer.Nonce+1)
+		v.nonces.Recorded = max(v.nonces.Recorded, payment.Transfer.Nonce+1)
 		// A crash could fall between the two writes that closed a payment.
-		if closed, err := s.loadVersion1Payment(payment.IdempotencyKey); err != nil {
+		if closed, err := v.loadPayment(payment.IdempotencyKey); err != nil {
 			return nil, err
 		} else if closed == nil {
-			open[protocol.DeriveReference(s.publicKey, payment.IdempotencyKey)] = payment
+			open[protocol.DeriveReference(v.publicKey, payment.IdempotencyKey)] = payment
 		}
 	}
-	return open, s.migrateNonces(record.NextNonce)
+	return open, v.migrateNonces(record.NextNonce)
 }
 
 // migrateNonces makes the next search cover the nonces below endNonce whose receipts the store lacks.
-func (s *Sender) migrateNonces(endNonce uint64) error {
-	if err := s.loadVersion1Transfers(); err != nil {
+func (v *version1Store) migrateNonces(endNonce uint64) error {
+	if err := v.loadTransfers(); err != nil {
 		return err
 	}
-	if nonce := s.journal.findNonceWithoutReceipt(0); nonce < endNonce {
-		s.nonces.Recorded, s.nonces.Passed = nonce, s.nonces.Recorded
+	if nonce := v.journal.findNonceWithoutReceipt(0); nonce < endNonce {
+		v.nonces.Recorded, v.nonces.Passed = nonce, v.nonces.Recorded
 	}
 	return nil
 }
 
 // limitPassedNonces ends nonces.Passed at the first unresolved payment whose nonce has no receipt.
 // With IsOnlyDevice, version 0.2 passed such a nonce, although another device may have paid an order with it.
-func (s *Sender) limitPassedNonces() error {
-	for sequence := uint32(0); sequence < s.journal.unindexed.End && s.nonces.Passed > s.nonces.Recorded; sequence++ {
-		stored, err := s.journal.loadSegment(sequence)
+func (v *version1Store) limitPassedNonces() error {
+	for sequence := uint32(0); sequence < v.journal.unindexed.End && v.nonces.Passed > v.nonces.Recorded; sequence++ {
+		stored, err := v.journal.loadSegment(sequence)
 		if err != nil {
 			return err
 		}
 		for _, record := range stored.Payments {
 			var transfer protocol.Transfer
-			if record.State == StateUnresolved && protocol.Decode(record.Transfer, &transfer) == nil && s.journal.findNonceWithoutReceipt(transfer.Nonce) == transfer.Nonce {
-				s.nonces.Passed = min(s.nonces.Passed, transfer.Nonce)
+			if record.State == StateUnresolved && protocol.Decode(record.Transfer, &transfer) == nil && v.journal.findNonceWithoutReceipt(transfer.Nonce) == transfer.Nonce {
+				v.nonces.Passed = min(v.nonces.Passed, transfer.Nonce)
 			}
 		}
 	}
 	return nil
 }
 
-// loadVersion1Transfers sets version1IDs and version1KeyForms, once, and tells the journal the nonces that have a receipt in those records.
+// loadTransfers sets transferIDs and keyForms, once, and tells the journal the nonces that have a receipt in those records.
 // It leaves out a damaged record, so that its transfer counts as another device's. The caller holds the mutex.
-func (s *Sender) loadVersion1Transfers() error {
-	if s.version1IDs != nil {
+func (v *version1Store) loadTransfers() error {
+	if v.transferIDs != nil {
 		return nil
 	}
-	store, ids := s.client.config.Store, map[protocol.Hash]bool{}
+	store, ids := v.client.config.Store, map[protocol.Hash]bool{}
 	addTransfer := func(record *paymentRecord) {
-		if payment, err := decodePayment(record, nil); err == nil && payment.Transfer.Sender == s.publicKey {
+		if payment, err := decodePayment(record, nil); err == nil && payment.Transfer.Sender == v.publicKey {
 			if key := payment.IdempotencyKey; key != canonicalizeText(key) {
-				s.version1KeyForms = append(s.version1KeyForms, key)
+				v.keyForms = append(v.keyForms, key)
 			}
 			if ids[payment.ID] = true; payment.Receipt != nil && payment.Receipt.ID == payment.ID {
-				s.journal.addReceiptNonce(payment.Transfer.Nonce)
+				v.journal.addReceiptNonce(payment.Transfer.Nonce)
 			}
 		}
 	}
-	sender, err := loadRecord[version1SenderRecord](store, formatSenderKey(s.address), uncheckedVersion)
+	sender, err := loadRecord[version1SenderRecord](store, formatSenderKey(v.address), uncheckedVersion)
 	if err != nil && !errors.Is(err, ErrDamagedStore) {
 		return err
 	}
@@ -113,58 +127,58 @@ func (s *Sender) loadVersion1Transfers() error {
 		}
 		addTransfer(record)
 	}
-	s.version1IDs = ids
+	v.transferIDs = ids
 	return nil
 }
 
-// loadVersion1KeyForms tells the journal the keys of version 1 that are not canonical. A record saves later processes the listing.
-func (s *Sender) loadVersion1KeyForms() error {
-	store, key := s.client.config.Store, "key-forms-"+s.address.Hex()
-	if sender, err := store.Load(formatSenderKey(s.address)); sender == nil {
+// loadKeyForms tells the journal the keys of version 1 that are not canonical. A record saves later processes the listing.
+func (v *version1Store) loadKeyForms() error {
+	store, key := v.client.config.Store, "key-forms-"+v.address.Hex()
+	if sender, err := store.Load(formatSenderKey(v.address)); sender == nil {
 		return err
 	}
 	forms, _ := loadRecord[[]string](store, key, recordVersion) // a damaged one is rebuilt
 	if forms == nil {
-		err := s.loadVersion1Transfers()
+		err := v.loadTransfers()
 		if _, canList := store.(KeyLister); err == nil && canList {
-			err = saveRecord(store, key, s.version1KeyForms)
+			err = saveRecord(store, key, v.keyForms)
 		}
-		if forms = &s.version1KeyForms; err != nil {
+		if forms = &v.keyForms; err != nil {
 			return err
 		}
 	}
 	for _, form := range *forms {
-		s.journal.addKeyForm(form)
+		v.journal.addKeyForm(form)
 	}
 	return nil
 }
 
-// loadVersion1Payment returns nil if the store has no closed version 1 payment with idempotencyKey.
-func (s *Sender) loadVersion1Payment(idempotencyKey string) (*Payment, error) {
-	key := fmt.Sprintf("%s%x", version1PaymentPrefix, sha256.Sum256(append(s.address[:], idempotencyKey...)))
-	record, err := loadRecord[paymentRecord](s.client.config.Store, key, uncheckedVersion)
+// loadPayment returns nil if the store has no closed version 1 payment with idempotencyKey.
+func (v *version1Store) loadPayment(idempotencyKey string) (*Payment, error) {
+	key := fmt.Sprintf("%s%x", version1PaymentPrefix, sha256.Sum256(append(v.address[:], idempotencyKey...)))
+	record, err := loadRecord[paymentRecord](v.client.config.Store, key, uncheckedVersion)
 	if record == nil {
 		return nil, err
 	}
 	record.IdempotencyKey = []byte(idempotencyKey)
-	payment, err := s.verifyVersion1Payment(record)
+	payment, err := v.verifyPayment(record)
 	if err != nil {
 		return nil, newDamageError(key, err)
 	}
 	return payment, nil
 }
 
-// verifyVersion1Payment checks the signature and the proofs in place of a checksum.
-func (s *Sender) verifyVersion1Payment(record *paymentRecord) (*Payment, error) {
+// verifyPayment checks the signature and the proofs in place of a checksum.
+func (v *version1Store) verifyPayment(record *paymentRecord) (*Payment, error) {
 	payment, err := decodePayment(record, nil)
 	if err != nil {
 		return nil, err
 	}
 	transfer := payment.Transfer
-	if transfer.Sender != s.publicKey || !s.publicKey.Verify(transfer.BuildSenderMessage(payment.ChainID), transfer.Signature) {
+	if transfer.Sender != v.publicKey || !v.publicKey.Verify(transfer.BuildSenderMessage(payment.ChainID), transfer.Signature) {
 		return nil, errors.New("the signature does not match the transfer and its chain")
 	}
-	chain, err := s.client.LoadChain(payment.ChainID)
+	chain, err := v.client.LoadChain(payment.ChainID)
 	if err != nil {
 		return nil, err
 	}
@@ -186,7 +200,7 @@ func (s *Sender) verifyVersion1Payment(record *paymentRecord) (*Payment, error) 
 		isProved = isGenuine(payment.Replacement)
 	case payment.State == StateExpired && account != nil:
 		// A successor may have proved the expiry.
-		if chain, err = s.client.LoadChain(account.Certificate.Header.ChainID); err != nil {
+		if chain, err = v.client.LoadChain(account.Certificate.Header.ChainID); err != nil {
 			return nil, err
 		}
 		slot, err := chain.VerifyAccountProof(&account.Certificate.Header, &account.Proof)

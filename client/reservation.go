@@ -42,15 +42,23 @@ func parseReservation(chainID protocol.Hash, transfer *protocol.Transfer) *reser
 	return &reservation{ChainID: chainID, EndNonce: endNonce, LastNumber: transfer.Expiry}
 }
 
+// reservationSet tracks the active reservations of a sender's account. Those of other devices are in nonceState.
+type reservationSet struct {
+	sender *Sender
+	// bindings are the reservations that this store signed.
+	bindings []*binding
+}
+
 // getReservationBlocks returns the lifetime of a reservation.
-func (s *Sender) getReservationBlocks() uint64 {
-	return max(uint64(defaultExpiry/s.client.chain.GetLatestEpoch().BlockInterval()), 2*minExpiryBlocks)
+func (r *reservationSet) getReservationBlocks() uint64 {
+	return max(uint64(defaultExpiry/r.sender.client.chain.GetLatestEpoch().BlockInterval()), 2*minExpiryBlocks)
 }
 
 // signReservation reserves the next nonces, one for each of references. The caller holds the mutex, and no payment is open.
-func (s *Sender) signReservation(references []protocol.Reference) {
+func (r *reservationSet) signReservation(references []protocol.Reference) {
+	s := r.sender
 	request := &PaymentRequest{
-		IdempotencyKey: GapKeyPrefix + rand.Text(), Recipient: s.address, Amount: 1, Fee: s.computeDefaultFee(1), ExpiryBlocks: s.getReservationBlocks(),
+		IdempotencyKey: GapKeyPrefix + rand.Text(), Recipient: s.address, Amount: 1, Fee: s.budget.computeDefaultFee(1), ExpiryBlocks: r.getReservationBlocks(),
 		Memo: fmt.Sprint(reservationMemoPrefix, s.findFreeNonce()+1+uint64(len(references))),
 	}
 	var encoded []byte
@@ -59,35 +67,37 @@ func (s *Sender) signReservation(references []protocol.Reference) {
 	}
 	payment := s.signRequest(request, noExpiryLimit)
 	payment.boundReferences = string(encoded)
-	s.trackPayment(s.deriveReference(request.IdempotencyKey), payment)
+	s.payments.trackPayment(s.payments.deriveReference(request.IdempotencyKey), payment)
 }
 
 // recordReservation takes a payment of this store that has got its receipt. One of version 0.2 binds no keys, so
 // its device may have signed them in any order. The caller holds the mutex.
-func (s *Sender) recordReservation(reference protocol.Reference, payment *Payment) {
+func (r *reservationSet) recordReservation(reference protocol.Reference, payment *Payment) {
 	if payment.boundReferences != "" {
-		s.addBinding(reference, payment)
+		r.addBinding(reference, payment)
 	} else if reserved := parseReservation(payment.ChainID, &payment.Transfer); reserved != nil {
-		s.addForeignReservation(*reserved)
+		r.addForeignReservation(*reserved)
 	}
 }
 
 // isActive reports whether transfers that were signed under reserved can still execute. The caller holds the mutex.
-func (s *Sender) isActive(reserved reservation) bool {
+func (r *reservationSet) isActive(reserved reservation) bool {
+	s := r.sender
 	return reserved.ChainID == s.client.chain.ID && s.nonces.Next < reserved.EndNonce && s.client.getLatestNumber() < reserved.LastNumber
 }
 
 // addForeignReservation copies the list, which queued changes share. The caller holds the mutex.
-func (s *Sender) addForeignReservation(added reservation) {
+func (r *reservationSet) addForeignReservation(added reservation) {
+	s := r.sender
 	if !slices.Contains(s.nonces.Reservations, added) {
-		s.nonces.Reservations = slices.DeleteFunc(append(slices.Clone(s.nonces.Reservations), added), func(reserved reservation) bool { return !s.isActive(reserved) })
+		s.nonces.Reservations = slices.DeleteFunc(append(slices.Clone(s.nonces.Reservations), added), func(reserved reservation) bool { return !r.isActive(reserved) })
 	}
 }
 
 // checkForeignReservations returns ErrNoncesReserved while another device's reservation is active. The caller holds the mutex.
-func (s *Sender) checkForeignReservations() error {
-	for _, reserved := range s.nonces.Reservations {
-		if s.isActive(reserved) {
+func (r *reservationSet) checkForeignReservations() error {
+	for _, reserved := range r.sender.nonces.Reservations {
+		if r.isActive(reserved) {
 			return fmt.Errorf("%w: another device has those below %d, until block %d", ErrNoncesReserved, reserved.EndNonce, reserved.LastNumber)
 		}
 	}
@@ -95,29 +105,17 @@ func (s *Sender) checkForeignReservations() error {
 }
 
 // pollForeignReservations is checkForeignReservations after a delay and a read of the account, if one is active.
-func (s *Sender) pollForeignReservations(ctx context.Context) error {
+func (r *reservationSet) pollForeignReservations(ctx context.Context) error {
+	s := r.sender
 	check := func() error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		return s.checkForeignReservations()
+		return r.checkForeignReservations()
 	}
 	if check() == nil {
 		return nil
 	}
 	timing.Sleep(ctx, minRetryDelay)
-	s.pollAccount(ctx)
+	s.reader.pollAccount(ctx)
 	return check()
-}
-
-// pollAccount learns whether reserved nonces are used or their reservation has expired.
-func (s *Sender) pollAccount(ctx context.Context) {
-	_ = s.reservationPolls.run(ctx, minRetryDelay, func(ctx context.Context) error { // the next poll repeats a failed one
-		account, err := s.client.requestAccount(ctx, s.address)
-		if err != nil {
-			_, err = s.client.RefreshLatestCertificate(ctx)
-			return err
-		}
-		s.observeAccount(account)
-		return nil
-	})
 }

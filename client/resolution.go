@@ -11,18 +11,26 @@ import (
 // maxReceiptLookups bounds the payments whose receipts one round requests from every endpoint.
 const maxReceiptLookups = 16
 
-// resolvePayments closes the late payments whose nonce or expiry the chain has passed. It sends no request for others.
-func (s *Sender) resolvePayments() {
+// resolver closes the payments of a sender for which no delivery returns a receipt.
+type resolver struct {
+	sender *Sender
+	// signal follows each event after which a late payment may close.
+	signal chan struct{}
+}
+
+// run closes the late payments whose nonce or expiry the chain has passed. It sends no request for others.
+func (r *resolver) run() {
+	s := r.sender
 	for s.lifetime.Err() == nil {
 		retries := backoff{minRetryDelay / 2, min(maxRetryDelay, s.client.getHaltTimeout()/2)}
 		for s.lifetime.Err() == nil {
-			if hasOverdue, hasUsed := s.checkNonce(), s.searchUsedNonces(); !hasOverdue && !hasUsed {
+			if hasOverdue, hasUsed := r.checkNonce(), r.searchUsedNonces(); !hasOverdue && !hasUsed {
 				break
 			}
 			retries.sleep(s.lifetime, nil)
 		}
 		select {
-		case <-s.resolveSignal:
+		case <-r.signal:
 		case <-s.lifetime.Done():
 		}
 	}
@@ -39,7 +47,8 @@ func (t *tracker) getLastNumber() uint64 {
 
 // checkNonce reads the account if a payment's nonce is suspect or its expiry has passed, which it reports.
 // It closes the payments that are provably expired.
-func (s *Sender) checkNonce() (hasOverdue bool) {
+func (r *resolver) checkNonce() (hasOverdue bool) {
+	s := r.sender
 	c, latest := s.client, s.client.getLatestNumber()
 	hasSuspect, minimumNumber := false, latest
 	s.mutex.Lock()
@@ -57,12 +66,12 @@ func (s *Sender) checkNonce() (hasOverdue bool) {
 		return c.readAccount(ctx, endpoint, s.address, minimumNumber)
 	})
 	if err != nil && hasOverdue {
-		account, err = s.readAccountThroughCheckers(s.lifetime)
+		account, err = s.reader.readAccountThroughCheckers(s.lifetime)
 	}
 	if err != nil {
 		return hasOverdue
 	}
-	s.observeAccount(account)
+	s.reader.observeAccount(account)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for nonce, t := range s.byNonce {
@@ -76,7 +85,8 @@ func (s *Sender) checkNonce() (hasOverdue bool) {
 }
 
 // listUsedPayments returns the late payments whose nonce is provably used, by transfer ID.
-func (s *Sender) listUsedPayments() map[protocol.Hash]*tracker {
+func (r *resolver) listUsedPayments() map[protocol.Hash]*tracker {
+	s := r.sender
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	used := map[protocol.Hash]*tracker{}
@@ -92,16 +102,17 @@ func (s *Sender) listUsedPayments() map[protocol.Hash]*tracker {
 
 // searchUsedNonces looks for the transfers that used the nonces of late payments, and reports whether there were any.
 // A payment is unresolved once that has failed for HaltTimeout.
-func (s *Sender) searchUsedNonces() bool {
-	if len(s.listUsedPayments()) == 0 {
+func (r *resolver) searchUsedNonces() bool {
+	s := r.sender
+	if len(r.listUsedPayments()) == 0 {
 		return false
 	}
-	isReserved := s.pollForeignReservations(s.lifetime) != nil
+	isReserved := s.reservations.pollForeignReservations(s.lifetime) != nil
 	if !isReserved {
-		_ = s.scanHistory(s.lifetime, false) // what it does not find is looked up below
+		_ = s.history.scanHistory(s.lifetime, false) // what it does not find is looked up below
 	}
 	lookupCount := 0
-	for id, t := range s.listUsedPayments() {
+	for id, t := range r.listUsedPayments() {
 		// Each round asks other hosts, because those that lack the receipt move to the end of the order.
 		receipt, err := s.client.requestReceipt(s.lifetime, id, s.client.endpoints.listEndpoints)
 		s.mutex.Lock()
@@ -109,7 +120,7 @@ func (s *Sender) searchUsedNonces() bool {
 		case next.ID != id || t.scope.Err() != nil:
 		case err == nil && receipt.Proof.Result != protocol.ResultSkipped:
 			t.applyReceipt(receipt)
-		case isReserved || s.checkForeignReservations() != nil:
+		case isReserved || s.reservations.checkForeignReservations() != nil:
 			t.searchTime = time.Time{}
 		case time.Since(t.searchTime) > s.client.getHaltTimeout():
 			next.State = StateUnresolved

@@ -50,48 +50,59 @@ func (c *signingCall) getChunk() []PaymentRequest {
 	return c.requests[:min(len(c.requests), maxCallChunk)]
 }
 
+// scheduler decides which of a sender's calls may take the next free nonces.
+type scheduler struct {
+	sender *Sender
+	// calls may have requests to sign.
+	calls map[*signingCall]struct{}
+	// idleSignal is closed and replaced when the calls that wait for open payments should try again.
+	idleSignal chan struct{}
+}
+
 // beginCall lets reservations and fees count unsigned, the requests of call that need a transfer, until endCall.
 // The caller holds the mutex.
-func (s *Sender) beginCall(call *signingCall, unsigned []*PaymentRequest) {
-	s.calls[call], call.unsignedCount, call.unsignedCost, call.err = struct{}{}, len(unsigned), 0, nil
+func (d *scheduler) beginCall(call *signingCall, unsigned []*PaymentRequest) {
+	d.calls[call], call.unsignedCount, call.unsignedCost, call.err = struct{}{}, len(unsigned), 0, nil
 	for _, request := range unsigned {
-		call.unsignedCost = addSaturating(call.unsignedCost, s.getLeastCost(request))
+		call.unsignedCost = addSaturating(call.unsignedCost, d.sender.budget.getLeastCost(request))
 	}
 }
 
-func (s *Sender) endCall(call *signingCall) {
+func (d *scheduler) endCall(call *signingCall) {
+	s := d.sender
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.calls, call)
-	s.resetConfirmationIfIdle()
+	delete(d.calls, call)
+	s.confirmation.resetConfirmationIfIdle()
 }
 
 // wakeCalls follows each event that may end errSenderBusy.
 // The caller holds the mutex, as for the other methods here but waitForTurn.
-func (s *Sender) wakeCalls() {
-	if len(s.byNonce) == 0 {
-		s.broadcastIdleSignal()
+func (d *scheduler) wakeCalls() {
+	if len(d.sender.byNonce) == 0 {
+		d.broadcastIdleSignal()
 	}
 }
 
-func (s *Sender) broadcastIdleSignal() {
-	close(s.idleSignal)
-	s.idleSignal = make(chan struct{})
+func (d *scheduler) broadcastIdleSignal() {
+	close(d.idleSignal)
+	d.idleSignal = make(chan struct{})
 }
 
 // schedulePayments returns how many of unsigned, the first requests of call that need a transfer, may take the next free
 // nonces. It returns 0 and nil if a reservation has served the call. If enough requests wait, it signs their reservation
 // or a confirmation instead, and returns errSenderBusy.
-func (s *Sender) schedulePayments(call *signingCall, unsigned []*PaymentRequest) (count int, _ error) {
-	own, boundNonce := s.findBinding(unsigned[0])
-	isNonceClaimed := (own != nil || len(s.byNonce) == 0) && s.signBoundPayments()
+func (d *scheduler) schedulePayments(call *signingCall, unsigned []*PaymentRequest) (count int, _ error) {
+	s := d.sender
+	own, boundNonce := s.reservations.findBinding(unsigned[0])
+	isNonceClaimed := (own != nil || len(s.byNonce) == 0) && s.reservations.signBoundPayments()
 	switch {
 	case !call.isWaiting:
 		return 0, nil
-	case len(s.byNonce) > 0 && (own != nil || !s.canPipeline()):
+	case len(s.byNonce) > 0 && (own != nil || !s.confirmation.canPipeline()):
 		return 0, errSenderBusy
 	}
-	if err := cmp.Or(s.checkForeignReservations(), s.checkUnpaid(call)); err != nil {
+	if err := cmp.Or(s.reservations.checkForeignReservations(), d.checkUnpaid(call)); err != nil {
 		return 0, err
 	}
 	switch {
@@ -99,8 +110,8 @@ func (s *Sender) schedulePayments(call *signingCall, unsigned []*PaymentRequest)
 		return 0, fmt.Errorf("%w: another call of this sender has nonce %d", ErrNoncesReserved, s.findFreeNonce())
 	case own != nil && boundNonce != s.findFreeNonce():
 		return 0, fmt.Errorf("%w: payment %q has nonce %d in an earlier batch of this store, until block %d", ErrNoncesReserved, unsigned[0].IdempotencyKey, boundNonce, own.LastNumber)
-	case own == nil && s.canPipeline():
-		if index := slices.IndexFunc(unsigned, s.isBound); index >= 0 {
+	case own == nil && s.confirmation.canPipeline():
+		if index := slices.IndexFunc(unsigned, s.reservations.isBound); index >= 0 {
 			return index, nil
 		}
 		return len(unsigned), nil
@@ -111,54 +122,50 @@ func (s *Sender) schedulePayments(call *signingCall, unsigned []*PaymentRequest)
 		return 0, err
 	}
 	if s.options.IsOnlyDevice {
-		if !s.needsConfirmation(unsigned[0]) {
+		if !s.confirmation.needsConfirmation(unsigned[0]) {
 			return 1, nil
 		}
-		s.signConfirmation()
+		s.confirmation.signConfirmation()
 		return 0, errSenderBusy
 	}
-	references := s.listWaitingReferences()
+	references := d.listWaitingReferences()
 	if len(references) < minReservedCount {
 		return 1, nil
 	}
-	s.signReservation(references)
+	s.reservations.signReservation(references)
 	return 0, errSenderBusy
 }
 
 // checkUnpaid returns ErrIncompleteHistory if the store may lack a final transfer of one of the call's requests.
-func (s *Sender) checkUnpaid(call *signingCall) error {
+func (d *scheduler) checkUnpaid(call *signingCall) error {
+	s := d.sender
 	for index, isComplete := 0, s.advanceRecordedNonce() >= s.nonces.Next; index < len(call.requests) && !isComplete; index++ {
-		if request := &call.requests[index]; request.needsHistory() && s.isUnsigned(request) {
+		if request := &call.requests[index]; request.needsHistory() && s.payments.isUnsigned(request) {
 			return fmt.Errorf("%w: payment %q may be among the nonces %d to %d, whose transfers this store lacks", ErrIncompleteHistory, request.IdempotencyKey, s.nonces.Recorded, s.nonces.Next-1)
 		}
 	}
 	return nil
 }
 
-// isUnsigned leaves an error of the store to findPayments, which precedes each signature.
-func (s *Sender) isUnsigned(request *PaymentRequest) bool {
-	found, _ := s.findTracker(request.IdempotencyKey)
-	return request.needsTransfer(found)
-}
-
 // listWaitingReferences returns those of the requests that are provably unpaid, of each call up to its first bound one.
 // The list is exact, because a reserved nonce that stays unused delays other devices. Batches come last, since they
 // sign in several steps.
-func (s *Sender) listWaitingReferences() (references []protocol.Reference) {
+func (d *scheduler) listWaitingReferences() (references []protocol.Reference) {
+	s := d.sender
 	isListed := map[protocol.Reference]bool{}
 	compareSizes := func(a, b *signingCall) int { return cmp.Compare(len(a.requests), len(b.requests)) }
-	for _, call := range slices.SortedFunc(maps.Keys(s.calls), compareSizes) {
-		if call.err != nil || call.abortError != nil || s.checkUnpaid(call) != nil || call.isBatch && !s.isBatchFunded(call, s.unspentBalance) {
+	for _, call := range slices.SortedFunc(maps.Keys(d.calls), compareSizes) {
+		if call.err != nil || call.abortError != nil || d.checkUnpaid(call) != nil || call.isBatch && !s.budget.isBatchFunded(call, s.budget.unspentBalance) {
 			continue
 		}
 		for index := range call.requests {
 			request := &call.requests[index]
-			if !s.isUnsigned(request) {
+			if !s.payments.isUnsigned(request) {
 				continue
-			} else if s.isBound(request) {
+			} else if s.reservations.isBound(request) {
 				break
 			}
-			if reference := s.deriveReference(request.IdempotencyKey); !isListed[reference] {
+			if reference := s.payments.deriveReference(request.IdempotencyKey); !isListed[reference] {
 				references, isListed[reference] = append(references, reference), true
 			}
 		}
@@ -167,7 +174,7 @@ func (s *Sender) listWaitingReferences() (references []protocol.Reference) {
 }
 
 // waitForTurn returns nil when the cause of reason, errSenderBusy or ErrNoncesReserved, may have ended.
-func (s *Sender) waitForTurn(ctx context.Context, reason error, idleSignal <-chan struct{}) error {
+func (d *scheduler) waitForTurn(ctx context.Context, reason error, idleSignal <-chan struct{}) error {
 	var pollTimer <-chan time.Time
 	if errors.Is(reason, ErrNoncesReserved) {
 		pollTimer = time.After(minRetryDelay)
@@ -175,8 +182,8 @@ func (s *Sender) waitForTurn(ctx context.Context, reason error, idleSignal <-cha
 	select {
 	case <-idleSignal:
 	case <-pollTimer:
-		s.pollAccount(ctx)
-	case <-s.lifetime.Done():
+		d.sender.reader.pollAccount(ctx)
+	case <-d.sender.lifetime.Done():
 	case <-ctx.Done():
 	}
 	if err := ctx.Err(); err != nil {

@@ -52,46 +52,27 @@ type Sender struct {
 	stop     context.CancelCauseFunc
 	tasks    sync.WaitGroup
 	release  func()
-	// preparations and scans serialize the reads of the nonce and of the history, and reservationPolls the wait for a reservation's end.
-	preparations, scans, reservationPolls *sharedRequest
-	commitSignal, resolveSignal           chan struct{}
 
-	// mutex guards the fields below and every tracker.
+	// mutex guards the fields below, the components' state and every tracker.
 	mutex  sync.Mutex
 	nonces nonceState
-	// isNonceConfirmed is set from the receipt of a unique transfer until the sender is idle.
-	// A read cannot replace that receipt, because a lagging endpoint proves an outdated nonce.
-	isNonceConfirmed bool
-	// busyPaymentCount payments have been signed since the sender was last idle.
-	busyPaymentCount int
-	// account is the newest verified state, which also serves as a proof of funds. It may be nil.
-	account *Account
-	// unspentBalance is the balance of the last read, less what has been signed for later nonces.
-	unspentBalance uint64
-	// spendings are those of the closed payments that a read may not reflect yet.
-	spendings []spending
-	// proofTime is when a producer last proved the account's nonce, by a state or a receipt, at proofNumber.
-	proofTime   time.Time
-	proofNumber uint64
-	// byReference holds the payments that are open or whose closing is not yet durable, and byNonce the open ones.
-	byReference map[protocol.Reference]*tracker
-	byNonce     map[uint64]*tracker
-	// version1IDs are the transfers that this store signed under version 0.1. It is nil until they are needed.
-	version1IDs map[protocol.Hash]bool
-	// version1KeyForms are the keys of those transfers that are not canonical.
-	version1KeyForms []string
-	// reservationScanNonce is the end of the nonces that scanForReservations has tried.
-	reservationScanNonce uint64
+	// byNonce holds the open payments.
+	byNonce map[uint64]*tracker
 	// freeNonce is a lower bound of the nonces that no open payment holds.
 	freeNonce uint64
-	// calls may have requests to sign.
-	calls    map[*signingCall]struct{}
-	bindings []*binding
-	// idleSignal is closed and replaced when the calls that wait for open payments should try again.
-	idleSignal chan struct{}
-	// changes await the next write, oldest first.
-	changes []change
-	signing signingQueue
+
+	// A payment passes scheduler, signing and commits, in this order, and resolver if it is late.
+	payments     paymentIndex
+	version1     version1Store
+	reader       accountReader
+	history      historyScanner
+	budget       budget
+	reservations reservationSet
+	confirmation nonceConfirmation
+	scheduler    scheduler
+	signing      signingQueue
+	commits      commitQueue
+	resolver     resolver
 }
 
 // OpenSender waits until no other sender uses key with this store, and resumes the key's open payments.
@@ -104,11 +85,16 @@ func (c *Client) OpenSender(ctx context.Context, key protocol.PrivateKey, option
 func (c *Client) OpenSenderWithSigner(ctx context.Context, signer Signer, options SenderOptions) (*Sender, error) {
 	s := &Sender{
 		client: c, signer: signer, publicKey: signer.PublicKey(), address: signer.PublicKey().Address(), options: options, nonces: nonceState{IsKnown: options.IsKeyUnused},
-		preparations: newSharedRequest(), scans: newSharedRequest(), commitSignal: make(chan struct{}, 1), resolveSignal: make(chan struct{}, 1),
-		byReference: map[protocol.Reference]*tracker{}, byNonce: map[uint64]*tracker{},
-		reservationPolls: newSharedRequest(), calls: map[*signingCall]struct{}{}, idleSignal: make(chan struct{}),
+		byNonce: map[uint64]*tracker{},
 	}
+	s.payments = paymentIndex{sender: s, byReference: map[protocol.Reference]*tracker{}}
+	s.reader = accountReader{sender: s, preparations: newSharedRequest(), reservationPolls: newSharedRequest()}
+	s.history = historyScanner{sender: s, scans: newSharedRequest()}
+	s.budget, s.reservations, s.confirmation = budget{sender: s}, reservationSet{sender: s}, nonceConfirmation{sender: s}
+	s.scheduler = scheduler{sender: s, calls: map[*signingCall]struct{}{}, idleSignal: make(chan struct{})}
 	s.signing = signingQueue{sender: s, signal: make(chan struct{}, 1)}
+	s.commits = commitQueue{sender: s, signal: make(chan struct{}, 1)}
+	s.resolver = resolver{sender: s, signal: make(chan struct{}, 1)}
 	unlock, err := c.config.Store.Lock(ctx, formatSenderKey(s.address))
 	if err != nil {
 		return nil, err
@@ -125,14 +111,14 @@ func (c *Client) OpenSenderWithSigner(ctx context.Context, signer Signer, option
 	compareNonces := func(a, b protocol.Reference) int { return cmp.Compare(open[a].Transfer.Nonce, open[b].Transfer.Nonce) }
 	var last *tracker
 	for _, reference := range slices.SortedFunc(maps.Keys(open), compareNonces) {
-		last, s.resumed = s.trackPayment(reference, open[reference]), append(s.resumed, *open[reference])
+		last, s.resumed = s.payments.trackPayment(reference, open[reference]), append(s.resumed, *open[reference])
 	}
 	if last != nil {
 		_ = s.signing.loadSponsorKey(ctx) // without it, a gap filler pays its own fee
 	}
 	s.fillNonceGaps() // the earlier process may have stopped between an expiry and its filler
-	s.tasks.Go(s.commitChanges)
-	s.tasks.Go(s.resolvePayments)
+	s.tasks.Go(s.commits.run)
+	s.tasks.Go(s.resolver.run)
 	s.tasks.Go(s.signing.run)
 	if last != nil {
 		if _, err := last.waitUntilStored(); err != nil {
@@ -149,29 +135,30 @@ func (s *Sender) loadState() (open map[protocol.Reference]*Payment, err error) {
 	if s.journal, last, err = openJournal(s.client.config.Store, s.address); err != nil {
 		return nil, err
 	}
-	if err := s.loadVersion1KeyForms(); err != nil {
+	s.version1 = version1Store{client: s.client, journal: s.journal, publicKey: s.publicKey, address: s.address, nonces: &s.nonces}
+	if err := s.version1.loadKeyForms(); err != nil {
 		return nil, err
 	}
 	if last == nil {
-		return s.loadVersion1Sender()
+		return s.version1.loadSender()
 	}
 	s.nonces = last.Nonces
 	if account, err := decodeAccount(last.Account); err == nil && account != nil && account.Certificate.Header.ChainID == s.client.chain.ID {
-		s.account = account
+		s.reader.account = account
 	}
 	if last.Previous == nil {
 		endNonce := s.nonces.Recorded
 		if s.nonces.IsKnown { // the nonces from Next on are those of open payments
 			endNonce = min(endNonce, s.nonces.Next)
 		}
-		if err := s.migrateNonces(endNonce); err != nil {
+		if err := s.version1.migrateNonces(endNonce); err != nil {
 			return nil, err
 		}
-		if err := s.limitPassedNonces(); err != nil {
+		if err := s.version1.limitPassedNonces(); err != nil {
 			return nil, err
 		}
 	}
-	if err := s.loadBindings(); err != nil {
+	if err := s.reservations.loadBindings(); err != nil {
 		return nil, err
 	}
 	return s.journal.loadOpenPayments()
@@ -214,7 +201,7 @@ func (s *Sender) getTracker(idempotencyKey string) (*tracker, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	found, err := s.findTracker(idempotencyKey)
+	found, err := s.payments.findTracker(idempotencyKey)
 	if err == nil && (found == nil || found.stored.State == "" && (found.payment.State == stateUnsigned || found.payment.State == stateWithdrawn)) {
 		err = fmt.Errorf("%w %q", ErrUnknownPayment, idempotencyKey)
 	}

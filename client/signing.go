@@ -29,7 +29,7 @@ const (
 // startPayment waits for its turn, and signs request unless it has a payment.
 func (s *Sender) startPayment(ctx context.Context, request PaymentRequest) (*tracker, error) {
 	call := &signingCall{requests: []PaymentRequest{request}}
-	defer s.endCall(call)
+	defer s.scheduler.endCall(call)
 	started, err := s.startPayments(ctx, call)
 	for errors.Is(err, errBalanceChanged) {
 		started, err = s.startPayments(ctx, call)
@@ -48,7 +48,7 @@ func (s *Sender) startPayments(ctx context.Context, call *signingCall) ([]*track
 	if len(unsigned) == 0 {
 		call.requests = call.requests[len(trackers):]
 	} else if !call.isBatch {
-		s.beginCall(call, unsigned)
+		s.scheduler.beginCall(call, unsigned)
 	}
 	s.mutex.Unlock()
 	if err == nil && len(unsigned) == 0 {
@@ -60,19 +60,19 @@ func (s *Sender) startPayments(ctx context.Context, call *signingCall) ([]*track
 		return trackers, nil
 	}
 	if !call.isBatch && s.hasHighFee(unsigned[0]) {
-		if err := s.readFunds(ctx); err != nil {
+		if err := s.reader.readFunds(ctx); err != nil {
 			return nil, fmt.Errorf("nothing was signed: %w, and no verified balance covers it: %w", ErrHighFee, err)
 		}
 	}
 	if err := s.signing.loadSponsorKey(ctx); err != nil {
 		return nil, fmt.Errorf("nothing was signed: %w", err)
 	}
-	prepared, err := s.prepareToSign(ctx, slices.ContainsFunc(unsigned, func(request *PaymentRequest) bool { return request.AllowRetry }))
+	prepared, err := s.reader.prepareToSign(ctx, slices.ContainsFunc(unsigned, func(request *PaymentRequest) bool { return request.AllowRetry }))
 	if err == nil && !call.isBatch {
-		call.balanceRead = s.readBalanceIfLow(ctx, unsigned[0], prepared)
+		call.balanceRead = s.reader.readBalanceIfLow(ctx, unsigned[0], prepared)
 	}
 	if err == nil && prepared.refusal == nil && !s.options.IsOnlyDevice && !unsigned[0].needsHistory() {
-		s.scanForReservations(ctx)
+		s.history.scanForReservations(ctx)
 		err = ctx.Err()
 	}
 	if err == nil {
@@ -91,7 +91,7 @@ func (s *Sender) waitUntilSigned(ctx context.Context, call *signingCall, prepare
 	call.isWaiting, call.prepared, call.started = true, prepared, nil
 	for scanError := error(nil); call.isWaiting && err == nil; {
 		err = s.signPayments(call)
-		idleSignal, mustWait := s.idleSignal, errors.Is(err, errSenderBusy) || errors.Is(err, ErrNoncesReserved)
+		idleSignal, mustWait := s.scheduler.idleSignal, errors.Is(err, errSenderBusy) || errors.Is(err, ErrNoncesReserved)
 		call.prepared.isNonceAssumed = call.prepared.isNonceAssumed || mustWait
 		if mustWait && call.balanceRead == balanceProven {
 			call.balanceRead = balanceUnread
@@ -99,10 +99,10 @@ func (s *Sender) waitUntilSigned(ctx context.Context, call *signingCall, prepare
 		s.mutex.Unlock()
 		switch {
 		case mustWait:
-			scanError, err = nil, s.waitForTurn(ctx, err, idleSignal)
+			scanError, err = nil, s.scheduler.waitForTurn(ctx, err, idleSignal)
 		case errors.Is(err, ErrIncompleteHistory) && scanError == nil:
 			// Even a scan that fails may find the payments.
-			scanError, err = s.scanHistory(ctx, true), nil
+			scanError, err = s.history.scanHistory(ctx, true), nil
 		case scanError != nil && errors.Is(err, ErrIncompleteHistory) && ctx.Err() != nil:
 			err = newUnfinishedSearchError(ctx)
 		case err != nil:
@@ -128,18 +128,18 @@ func (s *Sender) findPayments(requests []PaymentRequest) (trackers []*tracker, u
 	}
 	for index := range requests {
 		request := &requests[index]
-		found, err := s.findTracker(request.IdempotencyKey)
+		found, err := s.payments.findTracker(request.IdempotencyKey)
 		switch {
 		case err != nil:
 		case found != nil && !matchesRequest(&found.payment.Transfer, request):
 			err = fmt.Errorf("%w, of %d to %s with memo %q", ErrKeyReused, found.payment.Transfer.Amount, found.payment.Transfer.Recipient, getMemoText(&found.payment.Transfer))
 		case request.needsTransfer(found):
-			found, unsigned, err = nil, append(unsigned, request), cmp.Or(s.checkRequest(request), s.checkSameTerms(request))
+			found, unsigned, err = nil, append(unsigned, request), cmp.Or(s.checkRequest(request), s.payments.checkSameTerms(request))
 		case found.payment.State == StateUnresolved:
 			payment := found.payment
 			// A nonce that was not confirmed has lowered both bounds when the payment first became unresolved.
 			payment.State, payment.hasConfirmedNonce = StatePending, payment.Transfer.Nonce < max(s.nonces.Recorded, s.nonces.Passed)
-			found = s.trackPayment(found.reference, &payment)
+			found = s.payments.trackPayment(found.reference, &payment)
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("payment %q: %w", request.IdempotencyKey, err)
@@ -190,7 +190,7 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 	if len(s.byNonce)+len(requests) > maxOpenPayments {
 		return fmt.Errorf("%w: the maximum is %d", ErrTooManyPayments, maxOpenPayments)
 	}
-	if call.isBatch && !s.isBatchFunded(call, s.unspentBalance) {
+	if call.isBatch && !s.budget.isBatchFunded(call, s.budget.unspentBalance) {
 		return errBalanceChanged
 	}
 	if err := s.checkKinds(requests); err != nil {
@@ -200,16 +200,16 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 		if err := checkPreparedTransfer(request.prepared, s.findFreeNonce(), s.client.getLatestNumber()); err != nil {
 			return err
 		}
-		if s.computeLastNumber(request.Deadline) <= s.estimateLatestNumber() {
+		if s.computeLastNumber(request.Deadline) <= s.reader.estimateLatestNumber() {
 			return fmt.Errorf("%w at %s", ErrTooLate, request.Deadline.UTC().Format(time.RFC3339))
 		}
 		if !call.isBatch {
-			if err := s.checkFeeIsFunded(request, call.balanceRead); err != nil {
+			if err := s.budget.checkFeeIsFunded(request, call.balanceRead); err != nil {
 				return err
 			}
 		}
-		if s.hasHighFee(request) && s.unspentBalance < s.getLeastCost(request) {
-			return fmt.Errorf("%w: %d would be burned for nothing, since the available balance %d does not cover it and the amount %d", ErrHighFee, request.Fee, s.unspentBalance, request.Amount)
+		if s.hasHighFee(request) && s.budget.unspentBalance < s.budget.getLeastCost(request) {
+			return fmt.Errorf("%w: %d would be burned for nothing, since the available balance %d does not cover it and the amount %d", ErrHighFee, request.Fee, s.budget.unspentBalance, request.Amount)
 		}
 	}
 	return nil
@@ -220,17 +220,17 @@ func (s *Sender) signPayments(call *signingCall) error {
 	if call.abortError != nil {
 		return call.abortError
 	}
-	s.sortBoundRequests(call)
+	s.reservations.sortBoundRequests(call)
 	// A concurrent request or a scan may have added a payment meanwhile.
 	trackers, unsigned, err := s.findPayments(call.getChunk())
 	var count int
 	if err == nil && len(unsigned) > 0 {
-		if count, err = s.schedulePayments(call, unsigned); count > 0 {
+		if count, err = s.scheduler.schedulePayments(call, unsigned); count > 0 {
 			err = s.checkSignable(call, unsigned[:count])
 		}
 	}
 	if err == nil && call.isWaiting {
-		s.signChunk(call, trackers, count, s.computeDefaultFee(0), noExpiryLimit)
+		s.signChunk(call, trackers, count, s.budget.computeDefaultFee(0), noExpiryLimit)
 	}
 	return err
 }
@@ -247,14 +247,14 @@ func (s *Sender) signChunk(call *signingCall, trackers []*tracker, count int, de
 			break
 		}
 		call.unsignedCount--
-		call.unsignedCost -= min(call.unsignedCost, s.getLeastCost(&request))
+		call.unsignedCost -= min(call.unsignedCost, s.budget.getLeastCost(&request))
 		if request.Fee == 0 && !request.IsFeeExact {
 			request.Fee, request.AllowHighFee = defaultFee, true
 		}
 		payment := s.signRequest(&request, maxExpiry)
-		trackers[index] = s.trackPayment(s.deriveReference(request.IdempotencyKey), payment)
+		trackers[index] = s.payments.trackPayment(s.payments.deriveReference(request.IdempotencyKey), payment)
 		trackers[index].request, trackers[index].preparation, trackers[index].isUnique = request, call.prepared, !request.needsHistory()
-		if s.busyPaymentCount++; payment.State == stateUnsigned {
+		if s.confirmation.busyPaymentCount++; payment.State == stateUnsigned {
 			trackers[index].call = call
 		}
 	}
@@ -268,7 +268,7 @@ func (s *Sender) signChunk(call *signingCall, trackers []*tracker, count int, de
 func (s *Sender) signRequest(request *PaymentRequest, maxExpiry uint64) *Payment {
 	transfer := s.buildTransfer(request)
 	transfer.Nonce, transfer.Expiry = s.findFreeNonce(), min(s.computeExpiry(request.ExpiryBlocks), s.computeLastNumber(request.Deadline), maxExpiry)
-	transfer.Memo = protocol.JoinMemo(request.Memo, s.deriveReference(request.IdempotencyKey))
+	transfer.Memo = protocol.JoinMemo(request.Memo, s.payments.deriveReference(request.IdempotencyKey))
 	if request.prepared != nil {
 		transfer = *request.prepared
 		transfer.RemoveSignatures()
@@ -279,8 +279,8 @@ func (s *Sender) signRequest(request *PaymentRequest, maxExpiry uint64) *Payment
 	for s.nonces.Recorded == transfer.Nonce || s.isOwnOpenNonce(s.nonces.Recorded) {
 		s.nonces.Recorded++
 	}
-	s.unspentBalance -= min(s.unspentBalance, s.computeCost(&transfer))
-	payment := &Payment{IdempotencyKey: request.IdempotencyKey, ChainID: s.client.chain.ID, Transfer: transfer, hasConfirmedNonce: s.canPipeline()}
+	s.budget.unspentBalance -= min(s.budget.unspentBalance, s.budget.computeCost(&transfer))
+	payment := &Payment{IdempotencyKey: request.IdempotencyKey, ChainID: s.client.chain.ID, Transfer: transfer, hasConfirmedNonce: s.confirmation.canPipeline()}
 	if inMemory, isInMemory := s.signer.(keySigner); isInMemory && transfer.Kind() != protocol.KindSponsored {
 		payment.ID, payment.State = payment.Transfer.Sign(payment.ChainID, inMemory.key), StatePending
 	} else {

@@ -109,8 +109,8 @@ func (q *signingQueue) run() {
 		if err != nil && failed.scope.Err() == nil {
 			// The other calls would request the same internal transfer again, or wait for the nonces below their bound ones.
 			needsAbort := slices.ContainsFunc(q.trackers, (*tracker).isInternal)
-			for call := range s.calls {
-				if own, _ := s.findFirstBinding(call); needsAbort || own != nil {
+			for call := range s.scheduler.calls {
+				if own, _ := s.reservations.findFirstBinding(call); needsAbort || own != nil {
 					call.abort(err)
 				}
 			}
@@ -182,10 +182,10 @@ func (q *signingQueue) withdrawPayments(cause error, isSelected func(*tracker) b
 		next.State, next.LastError = stateWithdrawn, cause
 		t.setPayment(next)
 	}
-	if s.account != nil {
-		s.resetUnspentBalance()
+	if s.reader.account != nil {
+		s.budget.resetUnspentBalance()
 	}
-	s.broadcastIdleSignal()
+	s.scheduler.broadcastIdleSignal()
 }
 
 // waitForSignatures withdraws the unsigned payments of the call of t if ctx ends before t is first stored. It takes the mutex.

@@ -26,7 +26,7 @@ type tracker struct {
 	preparation
 	// isUnique is set if this process signed the transfer and no other store can have signed it before.
 	isUnique bool
-	// isLate hands the payment to resolvePayments. isNonceSuspect is an unproven sign that the nonce is used.
+	// isLate hands the payment to the resolver. isNonceSuspect is an unproven sign that the nonce is used.
 	isLate, isNonceSuspect bool
 	// searchTime is when the search for the transfer that used the nonce first failed.
 	searchTime time.Time
@@ -36,31 +36,6 @@ type tracker struct {
 	call *signingCall
 	// replaced is the state that a withdrawal stores, if the unsigned transfer follows one that lost its nonce.
 	replaced *Payment
-}
-
-// trackPayment queues a payment for the journal, and an open one for delivery. The caller holds the mutex.
-func (s *Sender) trackPayment(reference protocol.Reference, payment *Payment) *tracker {
-	t := &tracker{sender: s, reference: reference, firstWrite: make(chan struct{}), lastWrite: make(chan struct{})}
-	s.byReference[reference] = t
-	t.setPayment(*payment)
-	return t
-}
-
-// trackReceipt queues a transfer from the account's history as the payment of reference. The caller holds the mutex.
-func (s *Sender) trackReceipt(reference protocol.Reference, receipt *Receipt) {
-	var payment Payment
-	payment.setReceipt(receipt)
-	s.trackPayment(reference, &payment)
-}
-
-// wrapClosedPayment returns the tracker of a payment whose closing is durable, and nil for nil.
-func (s *Sender) wrapClosedPayment(reference protocol.Reference, payment *Payment) *tracker {
-	if payment == nil {
-		return nil
-	}
-	written := make(chan struct{})
-	close(written)
-	return &tracker{sender: s, reference: reference, payment: *payment, stored: *payment, firstWrite: written, lastWrite: written}
 }
 
 // setPayment queues the next state. Writes keep their order, so an expiry is durable before its nonce is used again.
@@ -75,8 +50,8 @@ func (t *tracker) setPayment(next Payment) {
 	if nonce := t.payment.Transfer.Nonce; t.payment.State.IsOpen() && (hasNewTransfer || !next.State.IsOpen()) {
 		t.cancel()
 		delete(s.byNonce, nonce)
-		s.wakeCalls()
-		s.updateConfirmation(t, &next)
+		s.scheduler.wakeCalls()
+		s.confirmation.updateConfirmation(t, &next)
 		// Another device may use this nonce, or may have used it.
 		if isNonceFreed || next.State == StateUnresolved && !next.hasConfirmedNonce {
 			s.nonces.Recorded, s.nonces.Passed = min(s.nonces.Recorded, nonce), min(s.nonces.Passed, nonce)
@@ -89,8 +64,8 @@ func (t *tracker) setPayment(next Payment) {
 			s.nonces.Next = max(s.nonces.Next, nonce+1)
 		}
 		if next.Receipt != nil {
-			s.recordSpending(&next)
-			s.recordReservation(t.reference, &next)
+			s.budget.recordSpending(&next)
+			s.reservations.recordReservation(t.reference, &next)
 		}
 	}
 	if hasNewTransfer {
@@ -108,11 +83,11 @@ func (t *tracker) setPayment(next Payment) {
 	if (hasNewTransfer || wasUnsigned && next.State.IsOpen()) && next.ChainID == s.client.chain.ID {
 		queued.outgoing = t.newOutgoingTransfer()
 	}
-	s.changes = append(s.changes, queued)
+	s.commits.changes = append(s.commits.changes, queued)
 	if (next.State.IsDead() || next.State == stateWithdrawn) && t.duplicate != nil { // the key is paid, and a retry must find that
-		s.trackReceipt(t.reference, t.duplicate)
+		s.payments.trackReceipt(t.reference, t.duplicate)
 	}
-	sendSignal(s.commitSignal)
+	sendSignal(s.commits.signal)
 }
 
 // newOutgoingTransfer connects the delivery of the current transfer to the tracker. The caller holds the mutex.
@@ -133,7 +108,7 @@ func (t *tracker) newOutgoingTransfer() *outgoingTransfer {
 			runIfCurrent(func() {
 				// The receipt of a late or resumed payment may be old, or come from a host.
 				if !t.isLate && t.request.IdempotencyKey != "" {
-					t.sender.recordProof(receipt.Certificate)
+					t.sender.reader.recordProof(receipt.Certificate)
 				}
 				t.applyReceipt(receipt)
 			})
@@ -186,7 +161,7 @@ func (t *tracker) applyPoll(isHalted bool) {
 
 func (t *tracker) suspectNonce() {
 	t.isLate, t.isNonceSuspect = true, true
-	sendSignal(t.sender.resolveSignal)
+	sendSignal(t.sender.resolver.signal)
 }
 
 func (t *tracker) getKey() string {
