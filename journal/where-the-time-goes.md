@@ -329,3 +329,8 @@ A healthy leaf needs 4 ms of CPU time between header and vote, and waits 60 ms f
 
 **Lists saturate the machines.** With one list every 2 s, the time from header to vote held 98 ms of CPU time, and the stage `sync` was the longest, 1.6 s. Late votes then started the producers' fallback, which quadrupled their traffic.
 The chain had not recovered 20 s after the lists ended, so the run with paused leaves could not start. No profile was taken. A leaf verifies each certified and confirmed list and signs twice for it, so a list costs at least as much as a block. Profile that next, on 200 processes pinned to 10 cores.
+
+## Is a first load slow because its memory is new?
+
+One machine cannot answer this, since its producers share their cores with every other role. `tenth-pool.json` alternates the unchanged binary with one whose producers and gateways
+touch 7 GB at their start and keep it (`GOGC=off`, `GOMEMLIMIT=8GiB`). Each load is the first on a new network.
