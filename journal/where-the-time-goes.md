@@ -334,3 +334,17 @@ The chain had not recovered 20 s after the lists ended, so the run with paused l
 
 One machine cannot answer this, since its producers share their cores with every other role. `tenth-pool.json` alternates the unchanged binary with one whose producers and gateways
 touch 7 GB at their start and keep it (`GOGC=off`, `GOMEMLIMIT=8GiB`). Each load is the first on a new network.
+
+| Commit 68457867, 20 s each, in this order | 1 s, unchanged | 1 s, touched | 1 s, unchanged | 100 ms, touched | 100 ms, unchanged |
+|---|---|---|---|---|---|
+| Offered a second | 160,000 | 160,000 | 200,000 | 96,000 | 96,000 |
+| Receipts a second within 8 s | 69,000 | 60,000 | 59,000 | 78,000 | 69,000 |
+| Median block; time between blocks | 101,454; 1,000 | 98,731; 1,000 | 83,919; 1,001 | 48,308; 535 | 60,000; 608 |
+| A producer's cores; in the kernel | 3.5; 1.1 | 3.6; 1.6 | 3.2; 0.9 | 3.8; 1.7 | 3.0; 0.8 |
+| Producers' machines, % stolen; the worst one's; % idle | 13; 32; 35 | 15; 53; 32 | 25; 49; 27 | 15; 40; 28 | 25; 63; 30 |
+
+One of five generators missed its start in four runs, which explains the offered rates. No answer was wrong.
+
+**Wrong guess: keeping the memory gains nothing.** Kernel time rose, and clearing and copying memory went from 11 to 19% of a producer's profile, so a page that the guest has touched is not cheap on these machines either, or the runtime had returned it.
+Some gateways were still touching theirs when the load began. What the slow runs of both visits share is stolen time: 12 to 25% on average, against 4% in the run that carried 170,000/s.
+Blocks also held only 100,000 while the backlog was seconds deep and the producers were a third idle.
