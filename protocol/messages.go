@@ -73,8 +73,8 @@ func (e *Epoch) BuildStopMessage(lastNumber uint64, finalHash Hash) []byte {
 	return e.BuildVersionedMessage("stop", encodeUint64(lastNumber), finalHash[:])
 }
 
-func (c *Chain) encodeInstanceID(instance InstanceID) []byte {
-	if c.GetDepth() == 1 {
+func (instance InstanceID) encodeForDepth(depth uint64) []byte {
+	if depth == 1 {
 		return encodeUint64(instance.Height)
 	}
 	return append(encodeUint64(instance.Height), instance.ParentHash[:]...)
@@ -82,12 +82,12 @@ func (c *Chain) encodeInstanceID(instance InstanceID) []byte {
 
 // BuildProposalMessage returns what a leader signs with its node key. validRound is -1 for a new block.
 func (c *Chain) BuildProposalMessage(instance InstanceID, round uint32, validRound int32, headerHash Hash) []byte {
-	return BuildMessage("proposal", c.ID, c.encodeInstanceID(instance), encodeUint32(round), encodeUint32(uint32(validRound)), headerHash[:])
+	return BuildMessage("proposal", c.ID, instance.encodeForDepth(c.GetDepth()), encodeUint32(round), encodeUint32(uint32(validRound)), headerHash[:])
 }
 
 // BuildOrderingVoteMessage returns what a producer signs with its node key. step is 2 for a prevote and 3 for a precommit.
 func (c *Chain) BuildOrderingVoteMessage(instance InstanceID, round uint32, step uint8, headerHash Hash) []byte {
-	return c.GetLatestEpoch().BuildVersionedMessage("ordering vote", c.encodeInstanceID(instance), encodeUint32(round), []byte{step}, headerHash[:])
+	return c.GetLatestEpoch().BuildVersionedMessage("ordering vote", instance.encodeForDepth(c.GetDepth()), encodeUint32(round), []byte{step}, headerHash[:])
 }
 
 // BuildSealMessage returns what a producer signs with its seal share.

@@ -9,7 +9,7 @@ import (
 
 // HandleMessage implements wire.Handler.
 func (p *Producer) HandleMessage(sender wire.Peer, message wire.Message) {
-	p.lastMessageTimes[sender] = p.node.Uptime
+	p.prober.lastMessageTimes[sender] = p.node.Uptime
 	if p.gossip.HandleMessage(sender, message) || p.node.Loop.IsClosed() || p.certifier.HandleMessage(sender, message) || p.lists.HandleMessage(sender, message) ||
 		p.node.HandleSumMessage(sender, message) || p.surveys.HandleMessage(sender, message) || p.epochs.HandleMessage(sender, message) || p.updates.HandleMessage(sender, message) ||
 		p.notices.HandleMessage(sender, message) {
@@ -53,7 +53,7 @@ func (p *Producer) handleSealAnswer(sender wire.Peer, answer *wire.SealAnswer) {
 func (p *Producer) handleProducerMessage(sender wire.Peer, message wire.Message) {
 	switch typed := message.(type) {
 	case *wire.Heartbeat:
-		p.handleHeartbeat(sender, typed)
+		p.heartbeats.handleHeartbeat(sender, typed)
 	case *wire.Announcement:
 		p.handleAnnouncement(sender, &typed.Certificate)
 	case *wire.Transfers:
@@ -96,7 +96,7 @@ func (p *Producer) HandleConnect(peer wire.Peer) {
 	case p.node.Directory.IsProducer(peer):
 		p.liveness.SetConnected(peer, true)
 		p.admission.HandleConnect(peer)
-		p.node.Network.Send(p.newHeartbeat(), peer)
+		p.node.Network.Send(p.heartbeats.newHeartbeat(), peer)
 		for _, session := range p.sessions {
 			session.Resend(peer)
 		}

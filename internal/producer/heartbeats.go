@@ -12,7 +12,18 @@ const repairDelay = 150 * time.Millisecond
 // isVoting returns wire.Heartbeat.IsVoting.
 func (p *Producer) isVoting() bool { return !p.backlog.IsBehind() && p.guard.WillVote(p.getBase()) }
 
-func (p *Producer) newHeartbeat() *wire.Heartbeat {
+// heartbeatExchange reports the producer's progress to the others, and sends each of them the proofs that it lacks.
+type heartbeatExchange struct {
+	producer *Producer
+	// nextHeartbeat is an uptime, like each producer's element of nextRepairs.
+	nextHeartbeat time.Duration
+	nextRepairs   wire.PeerTable[time.Duration]
+	// reportedHeight is the Height of the last heartbeat.
+	reportedHeight uint64
+}
+
+func (h *heartbeatExchange) newHeartbeat() *wire.Heartbeat {
+	p := h.producer
 	heartbeat := &wire.Heartbeat{
 		FinalNumber: p.Ledger.Store.GetHead().Header.Number, Height: p.getBase().Height, LateProducers: p.liveness.GetLateProducers(),
 		IsVoting: p.isVoting(), Missing: p.server.ListMissingBlocks(),
@@ -26,17 +37,19 @@ func (p *Producer) newHeartbeat() *wire.Heartbeat {
 	return heartbeat
 }
 
-func (p *Producer) sendHeartbeat() {
-	p.reportedHeight = p.getBase().Height
-	heartbeat := p.newHeartbeat()
+func (h *heartbeatExchange) sendHeartbeat() {
+	p := h.producer
+	h.reportedHeight = p.getBase().Height
+	heartbeat := h.newHeartbeat()
 	p.liveness.AddProbe(heartbeat)
 	p.node.Network.Send(heartbeat, p.node.Producers...)
 }
 
-func (p *Producer) handleHeartbeat(sender wire.Peer, heartbeat *wire.Heartbeat) {
+func (h *heartbeatExchange) handleHeartbeat(sender wire.Peer, heartbeat *wire.Heartbeat) {
+	p := h.producer
 	p.liveness.HandleHeartbeat(sender, heartbeat)
 	if heartbeat.Probe != 0 {
-		answer := p.newHeartbeat()
+		answer := h.newHeartbeat()
 		answer.Echo = heartbeat.Probe
 		p.node.Network.Send(answer, sender)
 	}
@@ -44,14 +57,15 @@ func (p *Producer) handleHeartbeat(sender wire.Peer, heartbeat *wire.Heartbeat) 
 		p.guard.Advance(p.sessions)
 		p.publishStatus()
 	}
-	if message := p.findRepair(heartbeat); message != nil && p.node.IsTimerDue(p.nextRepairs.At(sender), repairDelay) {
+	if message := h.findRepair(heartbeat); message != nil && p.node.IsTimerDue(h.nextRepairs.At(sender), repairDelay) {
 		p.node.Network.Send(message, sender)
 	}
 	p.admission.ResendTransfersIfDue(sender, heartbeat)
 }
 
 // findRepair returns the proof of progress that the sender of heartbeat lacks, or nil.
-func (p *Producer) findRepair(heartbeat *wire.Heartbeat) wire.Message {
+func (h *heartbeatExchange) findRepair(heartbeat *wire.Heartbeat) wire.Message {
+	p := h.producer
 	head, base := p.backlog.Get(p.backlog.GetNextNumber()-1), p.getBase()
 	switch {
 	case heartbeat.Height <= head.Header.Height:

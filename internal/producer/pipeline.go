@@ -61,8 +61,8 @@ func (p *Producer) handleNewSessions() {
 	p.lists.Advance(base.Parent.Number)
 	p.guard.Advance(p.sessions)
 	p.early.Replay(p.HandleMessage)
-	if p.getBase().Height != p.reportedHeight {
-		p.sendHeartbeat()
+	if p.getBase().Height != p.heartbeats.reportedHeight {
+		p.heartbeats.sendHeartbeat()
 	}
 	p.publishStatus()
 	p.advancePipeline()

@@ -87,16 +87,11 @@ type Producer struct {
 	// startCertificate is the disk's highest certificate. A crash may have preceded the write of its block.
 	startCertificate *protocol.Certificate
 	// early holds the producers' messages of later heights.
-	early     *instance.EarlyMessages
-	announcer *announcer
-	// nextHeartbeat and nextProbe are uptimes, like each producer's element of nextRepairs.
-	nextHeartbeat, nextProbe time.Duration
-	nextRepairs              wire.PeerTable[time.Duration]
-	// lastMessageTimes holds the uptime of each peer's latest message.
-	lastMessageTimes map[wire.Peer]time.Duration
-	// reportedHeight is the Height of the last heartbeat.
-	reportedHeight uint64
-	hasFailed      bool
+	early      *instance.EarlyMessages
+	announcer  *announcer
+	heartbeats heartbeatExchange
+	prober     prober
+	hasFailed  bool
 }
 
 // New loads the producer's blocks, state and log from disk.
@@ -124,7 +119,8 @@ func New(options Options) (*Producer, error) {
 		Chain: chain, Directory: directory, Self: self, Network: options.Network, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		Overlay: options.Overlay, Random: options.Random, Metrics: options.Metrics, MetricPrefix: "bucketchain_producer_", Fail: p.fail,
 	})
-	p.early, p.lastMessageTimes = instance.NewEarlyMessages(p.node), map[wire.Peer]time.Duration{}
+	p.early, p.heartbeats.producer = instance.NewEarlyMessages(p.node), p
+	p.prober = prober{producer: p, lastMessageTimes: map[wire.Peer]time.Duration{}}
 	if err := p.createFollower(); err != nil {
 		return nil, err
 	}
@@ -177,9 +173,9 @@ func (p *Producer) createFollower() (err error) {
 	node.SetFinalNumber(max(head.Header.Number, p.startCertificate.Header.Number))
 	p.status = newStatus(node, health.NewMonitor(health.Options{
 		Chain: p.Chain, Directory: node.Directory, Self: node.Self, Loop: options.Loop, Logger: node.Logger, Metrics: options.Metrics,
-		IsReachable: p.isReachable, MaxClockLag: p.node.GetCurrentEpoch().MaxClockDrift() / 2,
+		IsReachable: p.prober.isReachable, MaxClockLag: p.node.GetCurrentEpoch().MaxClockDrift() / 2,
 	}, max(head.Header.Number, p.startCertificate.Header.Number)))
-	p.recorder = participation.NewRecorder(node, p.isAbsent)
+	p.recorder = participation.NewRecorder(node, p.prober.isAbsent)
 	p.observer = participation.NewObserver(node, p.recorder.GetReport)
 	p.CheckCurrent, p.metrics = p.status.checkCurrent, newMetrics(node)
 	p.epochs, err = epochs.NewFollower(epochs.Options{Environment: node, Store: options.Records.Epochs, OnChange: p.handleEpochChange}, options.Records.GetLatestCertificate())
@@ -210,7 +206,7 @@ func (p *Producer) createProposer() (err error) {
 		OnCertificate: p.handleOwnCertificate, OnVoid: p.tracker.AcceptVoid,
 	})
 	p.notices = notices.New(notices.Options{Environment: node, Records: options.Records})
-	p.updates = updates.New(updates.Options{Environment: node, Epochs: p.epochs, Notices: p.notices, Ledger: p.Ledger, IsAbsent: p.isAbsent})
+	p.updates = updates.New(updates.Options{Environment: node, Epochs: p.epochs, Notices: p.notices, Ledger: p.Ledger, IsAbsent: p.prober.isAbsent})
 	p.announcer = newAnnouncer(node, p.certifier)
 	void, err := p.Ledger.Store.GetVoid()
 	if err != nil {
@@ -268,10 +264,10 @@ func (p *Producer) getTickInterval() time.Duration {
 func (p *Producer) tick() {
 	p.node.Loop.After(p.getTickInterval(), p.tick)
 	p.node.Uptime += p.getTickInterval()
-	if p.node.IsTimerDue(&p.nextHeartbeat, liveness.HeartbeatInterval) {
-		p.sendHeartbeat()
+	if p.node.IsTimerDue(&p.heartbeats.nextHeartbeat, liveness.HeartbeatInterval) {
+		p.heartbeats.sendHeartbeat()
 		p.metrics.suspectedProducers.Set(float64(len(p.liveness.ListSuspected())))
-		absentHosts := slices.DeleteFunc(slices.Clone(p.node.GetCurrentEpoch().HostPeers), func(host wire.Peer) bool { return !p.isAbsent(host) })
+		absentHosts := slices.DeleteFunc(slices.Clone(p.node.GetCurrentEpoch().HostPeers), func(host wire.Peer) bool { return !p.prober.isAbsent(host) })
 		p.metrics.unresponsiveHosts.Set(float64(len(absentHosts)))
 	}
 	if base := p.getBase(); base.IsOpen() {
@@ -289,7 +285,7 @@ func (p *Producer) tick() {
 	p.epochs.Tick()
 	p.notices.Tick()
 	p.updates.Tick()
-	p.probeHostsIfDue()
+	p.prober.probeHostsIfDue()
 	p.admission.Tick()
 	p.certifier.Tick()
 	p.syncer.Advance()

@@ -94,40 +94,47 @@ func (s *Store) truncate(head *protocol.Certificate) error {
 	})
 }
 
-// scrubProgress is the state of a pass that reads every stored block after a repair of the database.
+// scrubber reads every stored block after a repair of the database, to find the damaged ones.
+type scrubber struct {
+	store    *Store
+	progress scrubProgress
+}
+
+// scrubProgress is the state of the pass that follows one repair.
 type scrubProgress struct {
 	repair     string
 	nextNumber uint64
 }
 
 // scrubNextBlock reports whether a scrub is in progress. The caller holds maintenanceMutex.
-func (s *Store) scrubNextBlock() (bool, error) {
+func (c *scrubber) scrubNextBlock() (bool, error) {
+	s := c.store
 	current, recent := s.getView()
 	repair, err := s.Database.Get([]byte(storage.RepairKey))
 	if err != nil || string(repair) == current.ScrubbedRepair {
 		return false, err
 	}
-	if s.scrub.repair != string(repair) {
-		s.scrub = scrubProgress{repair: string(repair)}
+	if c.progress.repair != string(repair) {
+		c.progress = scrubProgress{repair: string(repair)}
 	}
-	number := max(s.scrub.nextNumber, current.First)
+	number := max(c.progress.nextNumber, current.First)
 	if number > current.Head {
-		return false, s.updateMetadata(nil, func(next *metadata) { next.ScrubbedRepair = s.scrub.repair })
+		return false, s.updateMetadata(nil, func(next *metadata) { next.ScrubbedRepair = c.progress.repair })
 	}
-	s.scrub.nextNumber = number + 1
+	c.progress.nextNumber = number + 1
 	if final, isRecent := findRecent(recent, number); isRecent {
 		// As a gap it would get its own run, and lookups take the recent blocks below a run for indexed.
-		return true, s.rewriteIfDamaged(final)
+		return true, c.rewriteIfDamaged(final)
 	}
 	_, err = s.readFinal(number)
 	return true, ignoreMissingBlock(err)
 }
 
 // rewriteIfDamaged writes a block from memory again, if the database has lost a part of it.
-func (s *Store) rewriteIfDamaged(final Final) error {
-	if _, err := s.decodeFinal(final.Block.Header.Number); !errors.Is(err, ErrCorrupt) {
+func (c *scrubber) rewriteIfDamaged(final Final) error {
+	if _, err := c.store.decodeFinal(final.Block.Header.Number); !errors.Is(err, ErrCorrupt) {
 		return err
 	}
 	entries, _ := encodeFinal(final, false)
-	return s.Database.Write(entries...)
+	return c.store.Database.Write(entries...)
 }

@@ -85,7 +85,7 @@ func TestDamagedIndexFileGivesNoWrongAnswerAndIsRebuilt(t *testing.T) {
 		f.open()
 		if rapid.Bool().Draw(t, "merge first") {
 			f.commitBlocks(2)
-			f.check(f.store.indexEveryBlock())
+			f.check(f.store.indexer.indexEveryBlock())
 			f.maintain()
 		}
 		for _, final := range f.blocks {

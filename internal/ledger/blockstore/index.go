@@ -8,6 +8,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore/runindex"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -131,23 +132,34 @@ func (b *Block) newEntries(kind keyKind, getKey func(keyKind, [32]byte) uint64) 
 	return slices.Compact(sortEntries(entries))
 }
 
-func (s *Store) openIndex() (err error) {
-	if s.indexSecret = s.metadata.IndexSecret; s.indexSecret == (indexSecret{}) {
-		_, _ = rand.Read(s.indexSecret[:]) // Read never fails.
+// indexer keeps a run of the transaction index for each stored block that is not recent.
+type indexer struct {
+	store *Store
+	index *runindex.Index
+	// secret is metadata.IndexSecret, and is constant after Open.
+	secret indexSecret
+	// repairedDamageCount is the damage count of index when it last covered every stored block outside recent.
+	repairedDamageCount atomic.Uint64
+}
+
+func (x *indexer) openIndex() (err error) {
+	s := x.store
+	if x.secret = s.metadata.IndexSecret; x.secret == (indexSecret{}) {
+		_, _ = rand.Read(x.secret[:]) // Read never fails.
 		if s.metadata.Head > 0 {
 			s.Logger.Info("indexing the stored blocks again", "first_number", s.metadata.First, "last_number", s.metadata.Head)
 		}
-		if err := s.updateMetadata(nil, func(next *metadata) { next.IndexSecret = s.indexSecret }); err != nil {
+		if err := s.updateMetadata(nil, func(next *metadata) { next.IndexSecret = x.secret }); err != nil {
 			return err
 		}
 	}
-	s.index, err = runindex.Open(s.FileSystem, s.Chain.ID.String()+string(s.indexSecret[:]))
+	x.index, err = runindex.Open(s.FileSystem, s.Chain.ID.String()+string(x.secret[:]))
 	return err
 }
 
 // listUnindexed returns the parts of ranges that no run covers.
-func (s *Store) listUnindexed(ranges ...Range) []Range {
-	return subtractRanges(ranges, s.index.ListRanges()...)
+func (x *indexer) listUnindexed(ranges ...Range) []Range {
+	return subtractRanges(ranges, x.index.ListRanges()...)
 }
 
 func isRunFull(blockCount, transferCount int) bool {
@@ -155,20 +167,21 @@ func isRunFull(blockCount, transferCount int) bool {
 }
 
 // addRun indexes consecutive blocks.
-func (s *Store) addRun(blocks []Final) error {
+func (x *indexer) addRun(blocks []Final) error {
 	var lists [][]runindex.Entry
 	for _, final := range blocks {
-		lists = append(lists, final.Block.getEntries[kindID](), final.Block.newEntries(kindAccount, s.indexSecret.getRunKey))
+		lists = append(lists, final.Block.getEntries[kindID](), final.Block.newEntries(kindAccount, x.secret.getRunKey))
 	}
-	return s.index.Add(Range{First: blocks[0].Block.Header.Number, Last: blocks[len(blocks)-1].Block.Header.Number}, sortEntries(lists...))
+	return x.index.Add(Range{First: blocks[0].Block.Header.Number, Last: blocks[len(blocks)-1].Block.Header.Number}, sortEntries(lists...))
 }
 
 // indexNextRun indexes the oldest stored blocks without a run, and reports whether it found any. Unless isForced is set,
 // it leaves the recent blocks until they fill a run. The caller holds maintenanceMutex.
-func (s *Store) indexNextRun(isForced bool) (bool, error) {
-	damageCount := s.index.GetDamageCount()
+func (x *indexer) indexNextRun(isForced bool) (bool, error) {
+	s := x.store
+	damageCount := x.index.GetDamageCount()
 	current, recent := s.getView()
-	for _, numbers := range s.listUnindexed(current.listStored()...) {
+	for _, numbers := range x.listUnindexed(current.listStored()...) {
 		var blocks []Final
 		isFull := false
 		for number, transferCount := numbers.First, 0; number <= numbers.Last && !isFull; number++ {
@@ -179,44 +192,44 @@ func (s *Store) indexNextRun(isForced bool) (bool, error) {
 			blocks, transferCount = append(blocks, final), transferCount+len(final.Block.Transfers)
 			isFull = isRunFull(len(blocks), transferCount)
 		}
-		if _, isRecent := findRecent(s.selectUnindexed(recent), numbers.First); isForced || isFull || !isRecent {
+		if _, isRecent := findRecent(x.selectUnindexed(recent), numbers.First); isForced || isFull || !isRecent {
 			// A run must not survive a crash that loses its blocks.
 			if err := s.Database.Sync(); err != nil {
 				return false, err
 			}
-			return true, s.addRun(blocks)
+			return true, x.addRun(blocks)
 		}
 	}
-	s.repairedDamageCount.Store(damageCount)
+	x.repairedDamageCount.Store(damageCount)
 	return false, nil
 }
 
 // indexEveryBlock is indexNextRun until every stored block has a run.
-func (s *Store) indexEveryBlock() error {
+func (x *indexer) indexEveryBlock() error {
 	for {
-		wasDue, err := s.indexNextRun(true)
+		wasDue, err := x.indexNextRun(true)
 		if err != nil || !wasDue {
 			return err
 		}
-		if err := s.limitRunCount(); err != nil {
+		if err := x.limitRunCount(); err != nil {
 			return err
 		}
 	}
 }
 
 // limitRunCount merges while there are too many runs, each of which is an open file.
-func (s *Store) limitRunCount() (err error) {
+func (x *indexer) limitRunCount() (err error) {
 	// Below this count, merging would only delay the caller.
 	const maxRunCount = 40
-	for canMerge := true; err == nil && canMerge && len(s.index.ListRanges()) > maxRunCount; {
-		canMerge, err = s.mergeRuns()
+	for canMerge := true; err == nil && canMerge && len(x.index.ListRanges()) > maxRunCount; {
+		canMerge, err = x.mergeRuns()
 	}
 	return err
 }
 
 // selectUnindexed returns the blocks of recent that follow the last run.
-func (s *Store) selectUnindexed(recent []Final) []Final {
-	ranges := s.index.ListRanges()
+func (x *indexer) selectUnindexed(recent []Final) []Final {
+	ranges := x.index.ListRanges()
 	if len(ranges) == 0 || len(recent) == 0 {
 		return recent
 	}
@@ -225,13 +238,14 @@ func (s *Store) selectUnindexed(recent []Final) []Final {
 }
 
 // mergeRuns does one step of merging. Once blocks are pruned, no run may grow to outlast much of its blocks.
-func (s *Store) mergeRuns() (bool, error) {
+func (x *indexer) mergeRuns() (bool, error) {
+	s := x.store
 	const minRunCount = 3
 	maxBlockCount := End.Number
 	if current, _ := s.getView(); current.First > 1 {
 		maxBlockCount = (current.Head + 1 - current.First) / minRunCount
 	}
-	wasDue, err := s.index.Merge(maxBlockCount, s.MergePhase)
+	wasDue, err := x.index.Merge(maxBlockCount, s.MergePhase)
 	if errors.Is(err, runindex.ErrDamaged) {
 		s.Logger.Error("rebuilding a part of the index", "error", err)
 		return true, nil

@@ -22,7 +22,7 @@ func TestAddressWithTheSamePrefixSharesNoIndexEntry(t *testing.T) {
 		}
 		f.open()
 	}
-	if other := newFixture(t, 1, nil); other.store.indexSecret.getRunKey(kindAccount, similar) == f.store.indexSecret.getRunKey(kindAccount, similar) {
+	if other := newFixture(t, 1, nil); other.store.indexer.secret.getRunKey(kindAccount, similar) == f.store.indexer.secret.getRunKey(kindAccount, similar) {
 		t.Error("two stores have the same key for an address")
 	}
 }

@@ -113,9 +113,9 @@ func visitRecent(recent []Final, key uint64, limit Position, visit func(Final, u
 // visitTransactions visits the stored transactions with the index key of value from firstNumber on and before limit, newest first,
 // until visit returns false.
 func (s *Store) visitTransactions(kind keyKind, value [32]byte, firstNumber uint64, limit Position, visit func(*Transaction) bool) error {
-	repairedCount := s.repairedDamageCount.Load()
+	repairedCount := s.indexer.repairedDamageCount.Load()
 	current, recent := s.getView()
-	recent = s.selectUnindexed(recent)
+	recent = s.indexer.selectUnindexed(recent)
 	start := sort.Search(len(recent), func(index int) bool { return recent[index].Block.Header.Number >= firstNumber })
 	if !visitRecent(recent[start:], getIndexKey(kind, value), limit, func(final Final, index uint32) bool { return visit(final.ProveTransaction(index)) }) || start > 0 {
 		return nil
@@ -125,15 +125,15 @@ func (s *Store) visitTransactions(kind keyKind, value [32]byte, firstNumber uint
 		numbers.Last = min(numbers.Last, recent[0].Block.Header.Number-1)
 	}
 	const batchSize = 32
-	key := s.indexSecret.getRunKey(kind, value)
+	key := s.indexer.secret.getRunKey(kind, value)
 	for previous := max(limit.encode(), Position{Number: numbers.Last + 1}.encode()); ; {
-		values, err := s.index.Find(numbers, runindex.Entry{Key: key, Value: previous + 1}, batchSize)
+		values, err := s.indexer.index.Find(numbers, runindex.Entry{Key: key, Value: previous + 1}, batchSize)
 		if errors.Is(err, runindex.ErrDamaged) {
 			s.Logger.Error("rebuilding a part of the index", "error", err)
 		} else if err != nil {
 			return err
 		}
-		if s.index.GetDamageCount() != repairedCount {
+		if s.indexer.index.GetDamageCount() != repairedCount {
 			return fmt.Errorf("%w: a part of the index is being rebuilt", ErrCorrupt)
 		}
 		for _, previous = range values {

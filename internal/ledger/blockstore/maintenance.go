@@ -24,7 +24,7 @@ func (s *Store) Maintain() (hasMoreWork bool, err error) {
 	if err := s.prune(); err != nil {
 		return false, err
 	}
-	for _, step := range []func() (bool, error){func() (bool, error) { return s.indexNextRun(false) }, s.mergeRuns, s.scrubNextBlock} {
+	for _, step := range []func() (bool, error){func() (bool, error) { return s.indexer.indexNextRun(false) }, s.indexer.mergeRuns, s.scrubber.scrubNextBlock} {
 		wasDue, err := step()
 		if hasMoreWork = hasMoreWork || wasDue; err != nil {
 			return false, err
@@ -36,7 +36,7 @@ func (s *Store) Maintain() (hasMoreWork bool, err error) {
 
 func (s *Store) releaseCachedBlocks() {
 	current, recent := s.getView()
-	indexedCount, maxCount, weight := len(recent)-len(s.selectUnindexed(recent)), int(s.Chain.GetLatestEpoch().CountBlocks(maxCachedAge)), 0
+	indexedCount, maxCount, weight := len(recent)-len(s.indexer.selectUnindexed(recent)), int(s.Chain.GetLatestEpoch().CountBlocks(maxCachedAge)), 0
 	for offset, final := range slices.Backward(recent) {
 		isCached := weight < maxCachedWeight && len(recent)-offset <= maxCount
 		if !isCached && offset < indexedCount || final.Block.Header.Number < current.First {
@@ -54,7 +54,7 @@ func (s *Store) releaseCachedBlocks() {
 func (s *Store) rebase(certificate *protocol.Certificate) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	if err := s.indexEveryBlock(); err != nil {
+	if err := s.indexer.indexEveryBlock(); err != nil {
 		return err
 	}
 	header := &certificate.Header
@@ -99,12 +99,12 @@ func (s *Store) fillGap(blocks []Final) error {
 	if !slices.ContainsFunc(s.GetGaps(), func(gap Range) bool { return gap.First <= filled.First && filled.Last <= gap.Last }) {
 		return nil
 	}
-	for _, numbers := range s.listUnindexed(filled) {
-		if err := s.addRun(blocks[numbers.First-filled.First : numbers.Last+1-filled.First]); err != nil {
+	for _, numbers := range s.indexer.listUnindexed(filled) {
+		if err := s.indexer.addRun(blocks[numbers.First-filled.First : numbers.Last+1-filled.First]); err != nil {
 			return err
 		}
 	}
-	if err := s.limitRunCount(); err != nil {
+	if err := s.indexer.limitRunCount(); err != nil {
 		return err
 	}
 	var entries []storage.Entry

@@ -14,8 +14,8 @@ func TestRecentTransactionIsFoundDuringAnIndexRebuild(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t, rapid.Uint64().Draw(t, "seed"), nil)
 		f.commitBlocks(2)
-		f.check(f.store.indexEveryBlock())
-		f.store.repairedDamageCount.Add(1) // It differs from the index's count during a rebuild.
+		f.check(f.store.indexer.indexEveryBlock())
+		f.store.indexer.repairedDamageCount.Add(1) // It differs from the index's count during a rebuild.
 		if _, err := f.store.FindTransaction(protocol.Hash{}); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("the error for an unknown ID is %v, expected %v", err, ErrCorrupt)
 		}

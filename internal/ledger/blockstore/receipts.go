@@ -3,6 +3,8 @@ package blockstore
 import (
 	"fmt"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -38,7 +40,7 @@ func (s *Store) readTransaction(position Position) (transaction *Transaction, er
 		return final.ProveTransaction(position.Index), nil
 	}
 	err = s.readStored(position.Number, func() error {
-		block, err := s.readOutline(position.Number)
+		block, err := s.proofs.readOutline(position.Number)
 		if err != nil {
 			return err
 		}
@@ -46,7 +48,7 @@ func (s *Store) readTransaction(position Position) (transaction *Transaction, er
 		if start == end {
 			return fmt.Errorf("%w: number %d has no transaction %d", ErrCorrupt, position.Number, position.Index)
 		}
-		bucket, err := s.readProvableBucket(block, bucketIndex, start, end)
+		bucket, err := s.proofs.readProvableBucket(block, bucketIndex, start, end)
 		if err != nil {
 			return err
 		}
@@ -59,29 +61,37 @@ func (s *Store) readTransaction(position Position) (transaction *Transaction, er
 	return transaction, err
 }
 
-func (s *Store) readOutline(number uint64) (*outline, error) {
-	if block, isCached := s.outlines.Get(number); isCached {
+// proofCache reads the parts of stored blocks that a transaction proof needs, and keeps the latest ones.
+type proofCache struct {
+	tables   *tables
+	chainID  protocol.Hash
+	outlines *lru.Cache[uint64, *outline]
+	buckets  *lru.Cache[Position, *provableBucket]
+}
+
+func (p *proofCache) readOutline(number uint64) (*outline, error) {
+	if block, isCached := p.outlines.Get(number); isCached {
 		return block, nil
 	}
-	record, err := s.readFinalRecord(number)
+	record, err := p.tables.readFinalRecord(number)
 	if err != nil {
 		return nil, err
 	}
 	block := &outline{record: record, key: getBodyKey(&record.Certificate.Header), endIndexes: record.EndIndexes}
 	if len(block.endIndexes) == 0 {
-		return s.loadDescriptors(block)
+		return p.loadDescriptors(block)
 	}
-	s.outlines.Add(number, block)
+	p.outlines.Add(number, block)
 	return block, nil
 }
 
 // loadDescriptors returns block if it has its descriptors, and otherwise a copy with them, which it caches.
-func (s *Store) loadDescriptors(block *outline) (*outline, error) {
+func (p *proofCache) loadDescriptors(block *outline) (*outline, error) {
 	if block.descriptorTree != nil {
 		return block, nil
 	}
 	var body struct{ Descriptors []protocol.Descriptor }
-	if err := s.requireRecord(block.key.encode(), &body); err != nil {
+	if err := p.tables.requireRecord(block.key.encode(), &body); err != nil {
 		return nil, err
 	}
 	endIndexes := make([]uint32, len(body.Descriptors))
@@ -89,7 +99,7 @@ func (s *Store) loadDescriptors(block *outline) (*outline, error) {
 		endIndexes[index] = body.Descriptors[index].EndIndex
 	}
 	block = &outline{block.record, block.key, endIndexes, body.Descriptors, protocol.NewDescriptorTree(body.Descriptors)}
-	s.outlines.Add(block.record.Certificate.Header.Number, block)
+	p.outlines.Add(block.record.Certificate.Header.Number, block)
 	return block, nil
 }
 
@@ -104,17 +114,17 @@ func (o *outline) findBucket(index uint32) (bucket int, start, end uint32) {
 	return bucket, start, end
 }
 
-func (s *Store) readProvableBucket(block *outline, index int, start, end uint32) (*provableBucket, error) {
+func (p *proofCache) readProvableBucket(block *outline, index int, start, end uint32) (*provableBucket, error) {
 	key := Position{block.record.Certificate.Header.Number, start}
-	if bucket, isCached := s.buckets.Get(key); isCached {
+	if bucket, isCached := p.buckets.Get(key); isCached {
 		return bucket, nil
 	}
-	stored, err := s.readBucket(block.key, index, start, end)
+	stored, err := p.tables.readBucket(block.key, index, start, end)
 	if err != nil {
 		return nil, err
 	}
 	if stored.descriptor == nil {
-		if block, err = s.loadDescriptors(block); err != nil {
+		if block, err = p.loadDescriptors(block); err != nil {
 			return nil, err
 		}
 		stored.descriptor = &protocol.DescriptorProof{Descriptor: block.descriptors[index], Path: block.descriptorTree.Path(index)}
@@ -124,7 +134,7 @@ func (s *Store) readProvableBucket(block *outline, index int, start, end uint32)
 		return nil, err
 	}
 	paidFees := block.record.getPaidFees(start, end)
-	bucket := &provableBucket{stored, results, paidFees, protocol.NewResultTreeWithFees(protocol.ComputeTransferIDs(s.Chain.ID, stored.transfers), results, paidFees)}
-	s.buckets.Add(key, bucket)
+	bucket := &provableBucket{stored, results, paidFees, protocol.NewResultTreeWithFees(protocol.ComputeTransferIDs(p.chainID, stored.transfers), results, paidFees)}
+	p.buckets.Add(key, bucket)
 	return bucket, nil
 }

@@ -50,7 +50,7 @@ func TestCachedBucketOfAPrunedBlockIsNotServed(t *testing.T) {
 	for range 20 {
 		f.commit(40)
 	}
-	if transaction, err := f.store.readTransaction(position); !f.store.buckets.Contains(position) || transaction != nil || !errors.Is(err, ErrPruned) {
+	if transaction, err := f.store.readTransaction(position); !f.store.proofs.buckets.Contains(position) || transaction != nil || !errors.Is(err, ErrPruned) {
 		t.Errorf("result is %+v with error %v, expected a cached bucket and no result", transaction, err)
 	}
 }

@@ -68,8 +68,8 @@ func TestBackfillWithoutMaintenanceBoundsTheOpenFiles(t *testing.T) {
 	f.open()
 	f.blocks = source.blocks
 	for _, final := range slices.Backward(f.blocks) {
-		if f.check(f.store.Backfill([]Final{final})); len(f.store.index.ListRanges()) > 40 {
-			t.Fatalf("the index has %d runs, expected at most 40", len(f.store.index.ListRanges()))
+		if f.check(f.store.Backfill([]Final{final})); len(f.store.indexer.index.ListRanges()) > 40 {
+			t.Fatalf("the index has %d runs, expected at most 40", len(f.store.indexer.index.ListRanges()))
 		}
 	}
 	f.compareWithModel()

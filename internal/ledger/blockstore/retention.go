@@ -98,5 +98,5 @@ func (s *Store) prune() error {
 	}); err != nil {
 		return err
 	}
-	return errors.Join(s.Database.Write(newRangeDeletion(tableBodies, lastHeight+1), newRangeDeletion(tableFinals, first)), s.index.Prune(first))
+	return errors.Join(s.Database.Write(newRangeDeletion(tableBodies, lastHeight+1), newRangeDeletion(tableFinals, first)), s.indexer.index.Prune(first))
 }

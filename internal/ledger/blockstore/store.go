@@ -14,7 +14,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/sitarapay/bucketchain/internal/ledger/blockstore/runindex"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -50,9 +49,9 @@ type Store struct {
 
 	snapshotMutex  sync.Mutex
 	snapshotNumber atomic.Uint64
-	// maintenanceMutex serializes indexing, pruning, backfilling and rebasing, and guards scrub.
+	// maintenanceMutex serializes indexing, pruning, backfilling and rebasing, and guards scrubber.
 	maintenanceMutex sync.Mutex
-	scrub            scrubProgress
+	scrubber         scrubber
 	// writeMutex serializes changes of metadata and unfinalized.
 	writeMutex  sync.Mutex
 	unfinalized []bodyKey
@@ -64,22 +63,18 @@ type Store struct {
 	// Its elements are never overwritten, so readers may keep the slice.
 	recent []Final
 
-	index *runindex.Index
-	// indexSecret is metadata.IndexSecret, and is constant after Open.
-	indexSecret indexSecret
-	// repairedDamageCount is the damage count of index when it last covered every stored block outside recent.
-	repairedDamageCount atomic.Uint64
-	outlines            *lru.Cache[uint64, *outline]
-	buckets             *lru.Cache[Position, *provableBucket]
+	indexer indexer
+	proofs  proofCache
 }
 
 // Open loads the store, and indexes the blocks without a run. Call LoadState next.
 func Open(config Config) (_ *Store, err error) {
 	s := &Store{Config: config, tables: tables{config.Database}, snapshotFiles: snapshotFiles{config.FileSystem, config.Chain.ID}, head: config.Chain.GenesisCertificate()}
+	s.indexer.store, s.scrubber.store, s.proofs.tables, s.proofs.chainID = s, s, &s.tables, config.Chain.ID
 	// lru.New fails only for a size below 1.
-	s.outlines, _ = lru.New[uint64, *outline](cachedOutlineCount)
-	s.buckets, _ = lru.New[Position, *provableBucket](cachedBucketCount)
-	for _, load := range []func() error{s.removeDownload, s.loadMetadata, s.loadHead, s.applyRetention, s.updateArchiveFile, s.loadUnfinalized, s.openIndex, s.indexEveryBlock, s.restoreIntactBlocks} {
+	s.proofs.outlines, _ = lru.New[uint64, *outline](cachedOutlineCount)
+	s.proofs.buckets, _ = lru.New[Position, *provableBucket](cachedBucketCount)
+	for _, load := range []func() error{s.removeDownload, s.loadMetadata, s.loadHead, s.applyRetention, s.updateArchiveFile, s.loadUnfinalized, s.indexer.openIndex, s.indexer.indexEveryBlock, s.restoreIntactBlocks} {
 		if err := load(); err != nil {
 			return nil, err
 		}
@@ -94,7 +89,7 @@ func OpenForReading(config Config) (*Store, error) {
 }
 
 // Close closes the index files. No other call may be in progress or follow.
-func (s *Store) Close() error { return s.index.Close() }
+func (s *Store) Close() error { return s.indexer.index.Close() }
 
 // GetHead returns the certificate of the last published block, without I/O.
 func (s *Store) GetHead() *protocol.Certificate {

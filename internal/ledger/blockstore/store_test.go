@@ -215,7 +215,7 @@ func TestStoreMatchesModelAcrossCrashesAndPruning(t *testing.T) {
 					f.commit(f.random.IntN(8))
 				}
 			},
-			"index": func(*rapid.T) { f.check(f.store.indexEveryBlock()) },
+			"index": func(*rapid.T) { f.check(f.store.indexer.indexEveryBlock()) },
 			"crash": func(*rapid.T) { f.crash() },
 		})
 		f.compareWithModel()
@@ -246,9 +246,9 @@ func TestPruningBoundsEveryTable(t *testing.T) {
 			f := newFixture(t, 1, edit)
 			for range 4*runBlockCount + 100 {
 				f.commit(1)
-				f.check(f.store.indexEveryBlock())
+				f.check(f.store.indexer.indexEveryBlock())
 			}
-			if ranges := f.store.index.ListRanges(); ranges[0].First < 4*runBlockCount {
+			if ranges := f.store.indexer.index.ListRanges(); ranges[0].First < 4*runBlockCount {
 				t.Errorf("the index covers %v, expected at most the last 100 numbers", ranges)
 			}
 			for table, limit := range map[table]int{tableFinals: 70, tableBodies: 140} {

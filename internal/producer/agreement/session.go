@@ -225,7 +225,7 @@ func (s *Session) handleOrdering(sender wire.Peer, received *wire.Ordering) {
 			return
 		}
 		s.executeActions(s.machine.Receive(verified...))
-		s.Blocks.RecordProposals(verified)
+		s.Blocks.Accuser.RecordProposals(verified)
 		messages = deferred
 	}
 }

@@ -19,30 +19,37 @@ type accusation struct {
 	isRequested, isPublished bool
 }
 
+// Accuser builds and publishes the fraud proofs against the invalid proposals of one instance.
+type Accuser struct {
+	candidates *Candidates
+	// proposals holds each producer's latest signed proposal.
+	proposals []ordering.Message
+}
+
 // findFraud prepares the fraud proof against a body that failed with cause.
-func (s *Candidates) findFraud(c *candidate, v *validation, cause error) {
+func (a *Accuser) findFraud(c *candidate, v *validation, cause error) {
 	if v.context == nil || c.accusation != nil || errors.Is(cause, protocol.ErrUncommitted) {
 		return
 	}
-	s.Loop.Go(func() func() {
+	a.candidates.Loop.Go(func() func() {
 		descriptors := v.message.Descriptors
-		bucket, payloads := s.findInvalidBucket(v, cause)
+		bucket, payloads := a.findInvalidBucket(v, cause)
 		if bucket >= len(descriptors) {
 			return nil
 		}
 		found := &accusation{context: v.context, data: protocol.NewBucketData(descriptors, payloads)[bucket]}
-		if descriptors[bucket].PayloadSize > s.Epoch.MaxPayloadSize {
+		if descriptors[bucket].PayloadSize > a.candidates.Epoch.MaxPayloadSize {
 			found.data.Payload = nil
 		}
 		return func() {
 			c.accusation = found
-			s.accuseProposer(c)
+			a.accuseProposer(c)
 		}
 	})
 }
 
 // findInvalidBucket returns the bucket count if no bucket is at fault, as when the named certificate is forged.
-func (s *Candidates) findInvalidBucket(v *validation, cause error) (bucket int, payloads [][]byte) {
+func (a *Accuser) findInvalidBucket(v *validation, cause error) (bucket int, payloads [][]byte) {
 	header, descriptors := &v.message.Header, v.message.Descriptors
 	bucket, payloads = len(descriptors), make([][]byte, len(descriptors))
 	if broken := findBrokenJoin(header, descriptors); broken >= 0 {
@@ -59,7 +66,7 @@ func (s *Candidates) findInvalidBucket(v *validation, cause error) (bucket int, 
 	if v.body == nil {
 		return bucket, payloads
 	}
-	execution, err := s.getView().Execute(ledger.NewStateBlock(s.Epoch.Epoch, v.body, v.ids))
+	execution, err := a.candidates.getView().Execute(ledger.NewStateBlock(a.candidates.Epoch.Epoch, v.body, v.ids))
 	if err != nil {
 		return bucket, payloads
 	}
@@ -72,26 +79,27 @@ func (s *Candidates) findInvalidBucket(v *validation, cause error) (bucket int, 
 }
 
 // RecordProposals keeps the signed proposals among verified messages.
-func (s *Candidates) RecordProposals(messages []ordering.Message) {
+func (a *Accuser) RecordProposals(messages []ordering.Message) {
 	for _, message := range messages {
 		if message.Step != ordering.Propose {
 			continue
 		}
-		s.proposals[message.Signer] = message
-		if c := s.findCandidate(message.Value); c != nil {
-			s.accuseProposer(c)
+		a.proposals[message.Signer] = message
+		if c := a.candidates.findCandidate(message.Value); c != nil {
+			a.accuseProposer(c)
 		}
 	}
 }
 
 // accuseProposer publishes the fraud proof once the proposer's signature and the committed payload are known.
-func (s *Candidates) accuseProposer(c *candidate) {
+func (a *Accuser) accuseProposer(c *candidate) {
+	s := a.candidates
 	found := c.accusation
-	signer := slices.IndexFunc(s.proposals, func(proposal ordering.Message) bool { return proposal.Value == c.hash })
+	signer := slices.IndexFunc(a.proposals, func(proposal ordering.Message) bool { return proposal.Value == c.hash })
 	if found == nil || found.isPublished || signer < 0 {
 		return
 	}
-	proposal := &s.proposals[signer]
+	proposal := &a.proposals[signer]
 	proposer := protocol.ProposerSignature{
 		Producer: uint32(signer), Round: uint32(proposal.Round), ValidRound: proposal.ValidRound, Signature: protocol.Ed25519Signature(proposal.Signature),
 	}
@@ -105,14 +113,15 @@ func (s *Candidates) accuseProposer(c *candidate) {
 	}
 }
 
-func (s *Candidates) handleProposalPayload(sender wire.Peer, message *wire.ProposalPayload) {
+func (a *Accuser) handleProposalPayload(sender wire.Peer, message *wire.ProposalPayload) {
+	s := a.candidates
 	c := s.findCandidate(message.HeaderHash)
 	if c == nil || !s.Epoch.IsProducer(sender) || c.accusation == nil || !c.accusation.isRequested || c.accusation.isPublished {
 		return
 	}
-	if found := c.accusation; message.Bucket == found.data.Bucket && s.proposals[s.Epoch.GetProducerIndex(sender)].Value == c.hash {
+	if found := c.accusation; message.Bucket == found.data.Bucket && a.proposals[s.Epoch.GetProducerIndex(sender)].Value == c.hash {
 		found.data.Payload = message.Payload
-		s.accuseProposer(c)
+		a.accuseProposer(c)
 		if !found.isPublished {
 			c.accusation = nil
 		}

@@ -75,12 +75,11 @@ type Valid struct {
 type Candidates struct {
 	*instance.Instance
 	*Services
+	Accuser    Accuser
 	events     Events
 	candidates []*candidate
 	// offers holds each producer's latest body that no candidate asked for.
 	offers map[wire.Peer]*wire.ProposalBody
-	// proposals holds each producer's latest signed proposal, for fraud proofs.
-	proposals []ordering.Message
 	// nextEagerRound is the lowest round whose leader's body may be executed before its signed proposal arrives.
 	nextEagerRound int32
 	// selections holds each other producer's latest selection. nextSelectionRound is to them what nextEagerRound is to bodies.
@@ -94,11 +93,12 @@ type Candidates struct {
 
 // New returns the candidates of an instance.
 func New(instance *instance.Instance, services *Services, events Events) *Candidates {
-	return &Candidates{
+	s := &Candidates{
 		Instance: instance, Services: services, events: events,
 		offers: map[wire.Peer]*wire.ProposalBody{}, selections: map[wire.Peer]*selection{},
-		proposals: make([]ordering.Message, len(instance.Epoch.Producers)),
 	}
+	s.Accuser = Accuser{candidates: s, proposals: make([]ordering.Message, len(instance.Epoch.Producers))}
+	return s
 }
 
 // LoadStored starts to execute the bodies that were stored before a restart.

@@ -99,7 +99,7 @@ func (s *Candidates) HandleMessage(sender wire.Peer, message wire.Message) {
 	case *wire.MissingTransfers:
 		s.handleMissingTransfers(sender, message)
 	case *wire.ProposalPayload:
-		s.handleProposalPayload(sender, message)
+		s.Accuser.handleProposalPayload(sender, message)
 	case *wire.MissingTransfersRequest:
 		s.serveMissingTransfers(sender, message)
 	case *wire.ProposalPayloadRequest:

@@ -228,5 +228,5 @@ func (s *Candidates) rejectBody(c *candidate, v *validation, err error) {
 		c.phase = phaseInvalid
 		s.reportValidity(c)
 	}
-	s.findFraud(c, v, err)
+	s.Accuser.findFraud(c, v, err)
 }

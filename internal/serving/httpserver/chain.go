@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"sync/atomic"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
@@ -36,12 +37,19 @@ func (s *Server) checkReadiness(http.ResponseWriter, *http.Request) (response, e
 	}
 }
 
-func (s *Server) getGenesis(_ http.ResponseWriter, request *http.Request) (response, error) {
+// documentCache serves the large answers that rarely change, each encoded once.
+type documentCache struct {
+	options                          *Options
+	encodeGenesis, encodeGenesisJSON func() []byte
+	addressBook                      atomic.Pointer[encodedAddressBook]
+}
+
+func (d *documentCache) getGenesis(_ http.ResponseWriter, request *http.Request) (response, error) {
 	isJSON, err := parseQueryFlag(request, "format", "json")
 	if isJSON {
-		return response{status: http.StatusOK, contentType: contentTypeJSON, body: s.encodeGenesisJSON(), isShared: true}, nil
+		return response{status: http.StatusOK, contentType: contentTypeJSON, body: d.encodeGenesisJSON(), isShared: true}, nil
 	}
-	return response{status: http.StatusOK, contentType: contentTypeBinary, body: s.encodeGenesis(), isShared: true}, err
+	return response{status: http.StatusOK, contentType: contentTypeBinary, body: d.encodeGenesis(), isShared: true}, err
 }
 
 // encodeGenesisJSON returns the genesis file.
@@ -54,11 +62,11 @@ func encodeGenesisJSON(light *protocol.LightGenesis, chain *protocol.Chain, poss
 	return data
 }
 
-func (s *Server) getPeers(http.ResponseWriter, *http.Request) (response, error) {
-	if !s.options.Settings.ServePeers || s.options.GetAddressBook == nil {
+func (d *documentCache) getPeers(http.ResponseWriter, *http.Request) (response, error) {
+	if !d.options.Settings.ServePeers || d.options.GetAddressBook == nil {
 		return response{}, api.NewError(api.CodeNotFound, "this node is not a seed; only a producer or host with http.serve_peers publishes its address book")
 	}
-	book, encoded := s.options.GetAddressBook(), s.addressBook.Load()
+	book, encoded := d.options.GetAddressBook(), d.addressBook.Load()
 	if encoded == nil || encoded.book != book {
 		answer, err := newJSONResponse(http.StatusOK, book)
 		if err != nil {
@@ -66,7 +74,7 @@ func (s *Server) getPeers(http.ResponseWriter, *http.Request) (response, error) 
 		}
 		answer.isShared = true
 		encoded = &encodedAddressBook{book, answer}
-		s.addressBook.Store(encoded)
+		d.addressBook.Store(encoded)
 	}
 	return encoded.answer, nil
 }

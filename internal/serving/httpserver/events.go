@@ -36,9 +36,9 @@ type eventCursor struct {
 // streamEvents reads each stream's events from the records, so a slow client needs no buffer. Any failure after the
 // header, such as a pruned event, ends the stream, and the client learns the cause when it resumes.
 func (s *Server) streamEvents(writer http.ResponseWriter, request *http.Request) (response, error) {
-	cursor, err := s.parseEventCursor(request)
+	cursor, err := s.records.parseEventCursor(request)
 	if err == nil {
-		_, err = s.readEvent(request.Context(), new(cursor))
+		_, err = s.records.readEvent(request.Context(), new(cursor))
 	}
 	if err != nil {
 		return response{}, err
@@ -56,7 +56,7 @@ func (s *Server) streamEvents(writer http.ResponseWriter, request *http.Request)
 	for err == nil && request.Method != http.MethodHead {
 		_, changed := s.options.Records.WatchEvents()
 		var event []byte
-		if event, err = s.readEvent(ctx, &cursor); err != nil {
+		if event, err = s.records.readEvent(ctx, &cursor); err != nil {
 			break
 		} else if event != nil {
 			err = s.writeEvent(writer, request, event)
@@ -81,8 +81,8 @@ func setStreamHeaders(writer http.ResponseWriter, contentType string) {
 	writer.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold events until its buffer is full
 }
 
-func (s *Server) parseEventCursor(request *http.Request) (cursor eventCursor, err error) {
-	latest, _ := s.options.Records.WatchEvents()
+func (r *recordReader) parseEventCursor(request *http.Request) (cursor eventCursor, err error) {
+	latest, _ := r.options.Records.WatchEvents()
 	text := cmp.Or(request.Header.Get("Last-Event-ID"), request.URL.Query().Get("after"))
 	if text == "" {
 		return eventCursor{after: latest}, nil
@@ -90,7 +90,7 @@ func (s *Server) parseEventCursor(request *http.Request) (cursor eventCursor, er
 	if cursor.after, err = parseUint("event ID", text); cursor.after == 0 {
 		return eventCursor{replayEnd: latest}, err
 	}
-	if _, isKnown := s.options.Records.GetNextSequence(cursor.after); !isKnown {
+	if _, isKnown := r.options.Records.GetNextSequence(cursor.after); !isKnown {
 		return cursor, api.NewError(api.CodePruned, "event ID %d is from another node, or from data that this node has lost", cursor.after)
 	}
 	return cursor, nil
@@ -98,21 +98,21 @@ func (s *Server) parseEventCursor(request *http.Request) (cursor eventCursor, er
 
 // readEvent returns the event after cursor and advances it, or returns nil if there is none yet.
 // It fails if that would skip an event.
-func (s *Server) readEvent(ctx context.Context, cursor *eventCursor) (event []byte, err error) {
+func (r *recordReader) readEvent(ctx context.Context, cursor *eventCursor) (event []byte, err error) {
 	for event == nil {
 		if len(cursor.page) == 0 {
-			if err := s.lookups.run(ctx, func() (err error) {
-				cursor.page, err = s.options.Records.ListEvents(cursor.after, eventPageLimit)
+			if err := r.lookups.run(ctx, func() (err error) {
+				cursor.page, err = r.options.Records.ListEvents(cursor.after, eventPageLimit)
 				return err
 			}); err != nil || len(cursor.page) == 0 {
 				return nil, err
 			}
 		}
 		record := cursor.page[0]
-		if event, err = s.encodeEvent(ctx, record); err != nil {
+		if event, err = r.encodeEvent(ctx, record); err != nil {
 			return nil, err
 		}
-		if next, _ := s.options.Records.GetNextSequence(max(cursor.after, cursor.replayEnd)); record.Sequence > next || record.Sequence == next && event == nil {
+		if next, _ := r.options.Records.GetNextSequence(max(cursor.after, cursor.replayEnd)); record.Sequence > next || record.Sequence == next && event == nil {
 			return nil, api.NewError(api.CodePruned, "event %d is no longer stored", next)
 		}
 		cursor.after, cursor.page = record.Sequence, cursor.page[1:]
@@ -121,19 +121,19 @@ func (s *Server) readEvent(ctx context.Context, cursor *eventCursor) (event []by
 }
 
 // encodeEvent returns no bytes for a record that has been pruned.
-func (s *Server) encodeEvent(ctx context.Context, record *records.Metadata) (event []byte, err error) {
-	if event, exists := s.events.Get(record.Sequence); exists {
+func (r *recordReader) encodeEvent(ctx context.Context, record *records.Metadata) (event []byte, err error) {
+	if event, exists := r.events.Get(record.Sequence); exists {
 		return event, nil
 	}
-	err = s.lookups.run(ctx, func() error {
-		name, value, err := s.readRecord(record)
+	err = r.lookups.run(ctx, func() error {
+		name, value, err := r.readRecord(record)
 		if value == nil {
 			return err
 		}
 		data, err := json.Marshal(value)
 		event = fmt.Appendf(nil, "id: %d\nevent: %s\ndata: %s\n\n", record.Sequence, name, data)
 		if err == nil && len(event) <= maxCachedEventSize {
-			s.events.Add(record.Sequence, event)
+			r.events.Add(record.Sequence, event)
 		}
 		return err
 	})

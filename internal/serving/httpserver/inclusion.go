@@ -47,10 +47,10 @@ func (s *Server) submitForInclusion(_ http.ResponseWriter, request *http.Request
 		if request.Context().Err() != nil {
 			s.checker.WithdrawSubmission(id, client)
 		}
-		s.traceResults(startTime, api.TransactionResult{ID: id, Status: api.StatusPending})
+		s.traces.traceResults(startTime, api.TransactionResult{ID: id, Status: api.StatusPending})
 		return response{}, api.NewError(api.CodeNotReady, "transfer %s has no inclusion list yet; the host keeps trying", id)
 	}
-	s.traceResults(startTime, api.TransactionResult{ID: id, Status: api.StatusListed})
+	s.traces.traceResults(startTime, api.TransactionResult{ID: id, Status: api.StatusListed})
 	return newJSONResponse(http.StatusOK, api.NewInclusionList(s.options.Chain.ID, list))
 }
 

@@ -26,7 +26,7 @@ func FuzzEventCursorIsRefusedOrSkipsNoEvent(fuzzer *testing.F) {
 		request := httptest.NewRequest(http.MethodGet, "/v1/events", nil)
 		request.Header.Set("Last-Event-ID", lastEventID)
 		request.URL.RawQuery = query
-		cursor, err := f.server.parseEventCursor(request)
+		cursor, err := f.server.records.parseEventCursor(request)
 		if err != nil {
 			return
 		}
@@ -34,7 +34,7 @@ func FuzzEventCursorIsRefusedOrSkipsNoEvent(fuzzer *testing.F) {
 			t.Fatalf("the cursor is after event %d, and the latest is %d", cursor.after, latest)
 		}
 		for _, expected := range slices.DeleteFunc(slices.Clone(events), func(event *records.Metadata) bool { return event.Sequence <= cursor.after }) {
-			if _, err := f.server.readEvent(t.Context(), &cursor); err != nil || cursor.after != expected.Sequence {
+			if _, err := f.server.records.readEvent(t.Context(), &cursor); err != nil || cursor.after != expected.Sequence {
 				t.Fatalf("read event %d with error %v, expected %d", cursor.after, err, expected.Sequence)
 			}
 		}

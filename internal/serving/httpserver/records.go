@@ -6,15 +6,25 @@ import (
 	"strconv"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+// recordReader encodes the node's records, as pages and as events.
+type recordReader struct {
+	options *Options
+	lookups workerPool
+	// events holds encoded events by sequence.
+	events *lru.Cache[uint64, []byte]
+}
+
 // readRecord returns a record's event name and JSON form. The value is nil if the record has been pruned.
-func (s *Server) readRecord(record *records.Metadata) (name string, value any, err error) {
-	data, err := s.options.Records.ReadRecord(record)
+func (r *recordReader) readRecord(record *records.Metadata) (name string, value any, err error) {
+	data, err := r.options.Records.ReadRecord(record)
 	if data == nil {
 		return "", nil, err
 	}
@@ -25,12 +35,12 @@ func (s *Server) readRecord(record *records.Metadata) (name string, value any, e
 	case kind.IsEvidence():
 		value, err = convertRecord(data, func(evidence *protocol.Evidence) any {
 			converted := api.NewEvidence(evidence)
-			converted.Checkers = s.options.Chain.ListGuiltyCheckers(evidence)
+			converted.Checkers = r.options.Chain.ListGuiltyCheckers(evidence)
 			return converted
 		})
 		return api.EventEvidence, value, err
 	case kind == wire.KindInclusionList:
-		value, err = convertRecord(data, func(list *protocol.InclusionList) any { return api.NewInclusionList(s.options.Chain.ID, list) })
+		value, err = convertRecord(data, func(list *protocol.InclusionList) any { return api.NewInclusionList(r.options.Chain.ID, list) })
 		return api.EventInclusionList, value, err
 	}
 	value, err = convertRecord(data, func(certificate *protocol.Certificate) any { return api.NewCertificate(certificate) })
@@ -49,7 +59,7 @@ func convertRecord[T any, P interface {
 }
 
 // readPage returns the page that request selects from the records of kinds, whose JSON form is T.
-func readPage[T any](s *Server, request *http.Request, kinds ...wire.RecordKind) (page []T, nextCursor string, err error) {
+func readPage[T any](r *recordReader, request *http.Request, kinds ...wire.RecordKind) (page []T, nextCursor string, err error) {
 	cursor, cursorErr := parseQueryUint(request, "cursor", 0)
 	limit, limitErr := parsePageLimit(request)
 	isNewestFirst, orderErr := parseQueryFlag(request, "order", "newest")
@@ -58,9 +68,9 @@ func readPage[T any](s *Server, request *http.Request, kinds ...wire.RecordKind)
 	}
 	var selected []*records.Metadata
 	if isNewestFirst {
-		selected = s.options.Records.ListNewestRecords(limit, kinds...)
+		selected = r.options.Records.ListNewestRecords(limit, kinds...)
 	} else {
-		selected = s.options.Records.ListRecords(cursor, limit+1, kinds...)
+		selected = r.options.Records.ListRecords(cursor, limit+1, kinds...)
 	}
 	page, size := []T{}, 0
 	for index, record := range selected {
@@ -70,7 +80,7 @@ func readPage[T any](s *Server, request *http.Request, kinds ...wire.RecordKind)
 			}
 			break
 		}
-		_, value, err := s.readRecord(record)
+		_, value, err := r.readRecord(record)
 		if err != nil {
 			return nil, "", err
 		}
@@ -81,24 +91,24 @@ func readPage[T any](s *Server, request *http.Request, kinds ...wire.RecordKind)
 	return page, nextCursor, nil
 }
 
-func (s *Server) listFraudProofs(_ http.ResponseWriter, request *http.Request) (response, error) {
-	page, nextCursor, err := readPage[api.FraudProof](s, request, wire.KindSealedFraud, wire.KindProposalFraud)
+func (r *recordReader) listFraudProofs(_ http.ResponseWriter, request *http.Request) (response, error) {
+	page, nextCursor, err := readPage[api.FraudProof](r, request, wire.KindSealedFraud, wire.KindProposalFraud)
 	if err != nil {
 		return response{}, err
 	}
 	return newJSONResponse(http.StatusOK, api.FraudProofPage{FraudProofs: page, NextCursor: nextCursor})
 }
 
-func (s *Server) listEvidence(_ http.ResponseWriter, request *http.Request) (response, error) {
-	page, nextCursor, err := readPage[api.Evidence](s, request, wire.KindDoubleSeal, wire.KindDoubleVote, wire.KindDoubleList)
+func (r *recordReader) listEvidence(_ http.ResponseWriter, request *http.Request) (response, error) {
+	page, nextCursor, err := readPage[api.Evidence](r, request, wire.KindDoubleSeal, wire.KindDoubleVote, wire.KindDoubleList)
 	if err != nil {
 		return response{}, err
 	}
 	return newJSONResponse(http.StatusOK, api.EvidencePage{Evidence: page, NextCursor: nextCursor})
 }
 
-func (s *Server) listInclusionLists(_ http.ResponseWriter, request *http.Request) (response, error) {
-	page, nextCursor, err := readPage[api.InclusionList](s, request, wire.KindInclusionList)
+func (r *recordReader) listInclusionLists(_ http.ResponseWriter, request *http.Request) (response, error) {
+	page, nextCursor, err := readPage[api.InclusionList](r, request, wire.KindInclusionList)
 	if err != nil {
 		return response{}, err
 	}

@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -78,13 +77,12 @@ type Server struct {
 	// Fraud proofs have their own memory, so that slow uploads of them cannot block transfers.
 	requestMemory, fraudProofMemory, responseMemory *fairSemaphore
 
-	certificates                     *lru.Cache[protocol.Header, *api.Certificate]
-	events                           *lru.Cache[uint64, []byte]
-	encodeGenesis, encodeGenesisJSON func() []byte
-	addressBook                      atomic.Pointer[encodedAddressBook]
-	requestCounts, receiptCounts     *prometheus.CounterVec
-	refusedConnections               prometheus.Counter
-	timelyTraces, otherTraces        traceRing
+	certificates       *lru.Cache[protocol.Header, *api.Certificate]
+	requestCounts      *prometheus.CounterVec
+	refusedConnections prometheus.Counter
+	records            recordReader
+	documents          documentCache
+	traces             tracer
 	// stopping is closed when shutdown begins, which releases waiters and event streams.
 	stopping chan struct{}
 	// unreadyCloses applies maxUnreadyCloseRate.
@@ -122,12 +120,11 @@ func New(options Options) (*Server, error) {
 		requestMemory:    newFairSemaphore(requestMemorySize),
 		fraudProofMemory: newFairSemaphore(fraudProofMemorySize),
 		responseMemory:   newFairSemaphore(responseMemorySize),
-		encodeGenesis:    sync.OnceValue(func() []byte { return protocol.Encode(options.Genesis) }),
-		encodeGenesisJSON: sync.OnceValue(func() []byte {
-			return encodeGenesisJSON(options.Genesis, options.Chain, options.PossessionProofs)
-		}),
-		stopping: make(chan struct{}),
+		stopping:         make(chan struct{}),
 	}
+	s.records.options, s.records.lookups, s.documents.options, s.traces.options = &s.options, s.lookups, &s.options, &s.options
+	s.documents.encodeGenesis = sync.OnceValue(func() []byte { return protocol.Encode(options.Genesis) })
+	s.documents.encodeGenesisJSON = sync.OnceValue(func() []byte { return encodeGenesisJSON(options.Genesis, options.Chain, options.PossessionProofs) })
 	s.stalled = &stallQueue{getStatus: options.Node.GetStatus, arrivals: s.arrivals}
 	s.producer, _ = options.Node.(service.Producer)
 	s.checker, _ = options.Node.(service.Checker)
@@ -146,7 +143,7 @@ func New(options Options) (*Server, error) {
 	}
 	// lru.New fails only for a size below 1.
 	s.certificates, _ = lru.New[protocol.Header, *api.Certificate](cacheEntryCount)
-	s.events, _ = lru.New[uint64, []byte](cachedEventCount)
+	s.records.events, _ = lru.New[uint64, []byte](cachedEventCount)
 	if settings.TLSCertificateFile != "" {
 		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificateFile, settings.TLSKeyFile)
 		if err != nil {
@@ -207,15 +204,15 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) registerMetrics() error {
 	s.requestCounts = prometheus.NewCounterVec(
 		prometheus.CounterOpts{Name: "bucketchain_http_requests_total", Help: "Answered HTTP requests."}, []string{"operation", "status"})
-	s.receiptCounts = prometheus.NewCounterVec(prometheus.CounterOpts{
+	s.traces.receiptCounts = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "bucketchain_http_receipts_total", Help: "Receipts that answered a submission. A late one took over a block interval plus 1 s.",
 	}, []string{"late"})
-	s.receiptCounts.WithLabelValues("true") // A rate needs a first sample of 0.
+	s.traces.receiptCounts.WithLabelValues("true") // A rate needs a first sample of 0.
 	s.refusedConnections = prometheus.NewCounter(prometheus.CounterOpts{
 		Name: "bucketchain_http_refused_connections_total", Help: "Connections that were refused for their queueing delay or for max_connections.",
 	})
 	connections := prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "bucketchain_http_connections", Help: "Open HTTP connections."},
 		func() float64 { return float64(s.connections.getUsed()) })
-	return errors.Join(s.options.Metrics.Register(s.requestCounts), s.options.Metrics.Register(s.receiptCounts),
+	return errors.Join(s.options.Metrics.Register(s.requestCounts), s.options.Metrics.Register(s.traces.receiptCounts),
 		s.options.Metrics.Register(s.refusedConnections), s.options.Metrics.Register(connections))
 }

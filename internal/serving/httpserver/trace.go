@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/monitoring/health"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -55,40 +57,47 @@ func (r *traceRing) appendRequests(requests []api.TraceRequest, id protocol.Hash
 	return requests
 }
 
+// tracer records the answers to submissions, for /v1/trace and the receipt counter.
+type tracer struct {
+	options       *Options
+	timely, other traceRing
+	receiptCounts *prometheus.CounterVec
+}
+
 // traceResults records the answers to a request that arrived at startTime. Timely receipts have their own ring, so
 // that they do not displace the answers that an operator will ask about.
-func (s *Server) traceResults(startTime time.Time, results ...api.TransactionResult) {
+func (t *tracer) traceResults(startTime time.Time, results ...api.TransactionResult) {
 	now, receiptCount := time.Now(), 0
-	isLate := now.Sub(startTime) > health.GetMaxLag(s.options.Chain)
-	s.timelyTraces.mutex.Lock()
-	s.otherTraces.mutex.Lock()
+	isLate := now.Sub(startTime) > health.GetMaxLag(t.options.Chain)
+	t.timely.mutex.Lock()
+	t.other.mutex.Lock()
 	for _, result := range results {
-		ring, answer := &s.otherTraces, string(result.Status)
+		ring, answer := &t.other, string(result.Status)
 		if result.Error != nil {
 			answer = string(result.Error.Code)
 		} else if isTerminal(result.Status) {
 			if receiptCount++; !isLate {
-				ring = &s.timelyTraces
+				ring = &t.timely
 			}
 		}
 		ring.addEntry(traceEntry{[8]byte(result.ID[:]), api.TraceRequest{ReceivedMS: startTime.UnixMilli(), AnsweredMS: now.UnixMilli(), Answer: answer}})
 	}
-	s.otherTraces.mutex.Unlock()
-	s.timelyTraces.mutex.Unlock()
-	s.receiptCounts.WithLabelValues(strconv.FormatBool(isLate)).Add(float64(receiptCount))
+	t.other.mutex.Unlock()
+	t.timely.mutex.Unlock()
+	t.receiptCounts.WithLabelValues(strconv.FormatBool(isLate)).Add(float64(receiptCount))
 }
 
-func (s *Server) getTrace(_ http.ResponseWriter, request *http.Request) (response, error) {
+func (t *tracer) getTrace(_ http.ResponseWriter, request *http.Request) (response, error) {
 	id, err := parsePathHash(request, "id")
 	if err != nil {
 		return response{}, err
 	}
-	trace := api.Trace{ID: id, Node: s.options.Node.GetStatus().Name, Requests: s.timelyTraces.appendRequests(s.otherTraces.appendRequests([]api.TraceRequest{}, id), id)}
+	trace := api.Trace{ID: id, Node: t.options.Node.GetStatus().Name, Requests: t.timely.appendRequests(t.other.appendRequests([]api.TraceRequest{}, id), id)}
 	slices.SortFunc(trace.Requests, func(a, b api.TraceRequest) int { return cmp.Compare(a.ReceivedMS, b.ReceivedMS) })
-	if transaction, err := s.options.Node.GetTransaction(id); err != nil && len(trace.Requests) == 0 {
+	if transaction, err := t.options.Node.GetTransaction(id); err != nil && len(trace.Requests) == 0 {
 		return response{}, err
 	} else if transaction.Proof != nil {
-		trace.Block = new(s.options.Records.GetTimings(&transaction.Certificate.Header))
+		trace.Block = new(t.options.Records.GetTimings(&transaction.Certificate.Header))
 	}
 	return newJSONResponse(http.StatusOK, trace)
 }

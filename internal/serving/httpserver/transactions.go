@@ -155,7 +155,7 @@ func (s *Server) submitTransactions(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return response{}, err
 	}
-	defer s.traceResults(startTime, list.Results...)
+	defer s.traces.traceResults(startTime, list.Results...)
 	if !needsResultList(list.Results, isStreamed || request.Header.Get(feed.GatewayHeader) != "") {
 		return response{}, list.Results[0].Error
 	}
