@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -41,12 +40,6 @@ type episode struct {
 	whileFaulty func(context.Context, checkpoint) error
 }
 
-// checkpoint is a time with the latest final number at that time.
-type checkpoint struct {
-	time   time.Time
-	number uint64
-}
-
 // useSmallNetwork selects 10 hosts with a tenth of the stake each. It suits scenarios without dishonest nodes.
 func useSmallNetwork(settings *Settings) {
 	settings.Size.HostCount, settings.Size.CheckerCount, settings.Size.BucketCount = 10, 1000, 10
@@ -70,30 +63,6 @@ func registerEpisodeScenario(scenario *Scenario) {
 	registerScenario(scenario)
 }
 
-func (r *Run) takeCheckpoint() checkpoint {
-	return checkpoint{time.Now(), r.Observer.GetLatestNumber()}
-}
-
-// listBlocksBuiltAfter omits the blocks that were already in progress at start.
-func (r *Run) listBlocksBuiltAfter(start checkpoint) []*FinalBlock {
-	return slices.DeleteFunc(r.Observer.ListBlocks(start.number+1), func(block *FinalBlock) bool {
-		return int64(block.Header.TimestampMS) <= start.time.UnixMilli()
-	})
-}
-
-// waitForBlockBuiltAfter returns the first block of listBlocksBuiltAfter that matches. isMatch may be nil.
-func (r *Run) waitForBlockBuiltAfter(ctx context.Context, start checkpoint, description string, isMatch func(*FinalBlock) bool) (found *FinalBlock, err error) {
-	err = WaitUntil(ctx, description, func() bool {
-		blocks := r.listBlocksBuiltAfter(start)
-		index := slices.IndexFunc(blocks, func(block *FinalBlock) bool { return isMatch == nil || isMatch(block) })
-		if index >= 0 {
-			found = blocks[index]
-		}
-		return index >= 0
-	})
-	return found, err
-}
-
 // runEpisodes runs the episodes in order, and stops at the first error.
 func (r *Run) runEpisodes(ctx context.Context, episodes ...episode) error {
 	if _, err := r.waitUntilReady(ctx, checkpoint{}); err != nil {
@@ -109,14 +78,14 @@ func (r *Run) runEpisodes(ctx context.Context, episodes ...episode) error {
 }
 
 func (r *Run) runEpisode(ctx context.Context, e *episode) error {
-	healthy := r.takeCheckpoint()
+	healthy := r.Observer.takeCheckpoint()
 	if err := runForEach(e.faults, func(f fault) error { return f.inject(ctx) }); err != nil {
 		return err
 	}
 	if err := r.observeFaults(ctx, e, healthy); err != nil {
 		return err
 	}
-	healed := r.takeCheckpoint()
+	healed := r.Observer.takeCheckpoint()
 	if err := runForEach(e.faults, func(f fault) error { return f.heal(ctx) }); err != nil {
 		return err
 	}
@@ -126,7 +95,7 @@ func (r *Run) runEpisode(ctx context.Context, e *episode) error {
 	}
 	r.ExpectWithin(e.name+".heal_to_all_voting", time.Since(healed.time), maxReadyDelay)
 	r.ExpectCount(e.name+".ready_but_stale_answers", staleCount, 0)
-	resumed, err := r.waitForBlockBuiltAfter(ctx, healed, "finality to resume", nil)
+	resumed, err := r.Observer.waitForBlockBuiltAfter(ctx, healed, "finality to resume", nil)
 	if err != nil {
 		return err
 	}
@@ -137,7 +106,7 @@ func (r *Run) runEpisode(ctx context.Context, e *episode) error {
 
 // observeFaults keeps the faults in effect for the episode's duration, and checks finality meanwhile.
 func (r *Run) observeFaults(ctx context.Context, e *episode, healthy checkpoint) error {
-	faulty := r.takeCheckpoint()
+	faulty := r.Observer.takeCheckpoint()
 	if e.whileFaulty != nil {
 		if err := e.whileFaulty(ctx, faulty); err != nil {
 			return err
@@ -147,10 +116,10 @@ func (r *Run) observeFaults(ctx context.Context, e *episode, healthy checkpoint)
 		if err := Sleep(ctx, time.Until(faulty.time.Add(minHaltTime))); err != nil {
 			return err
 		}
-		r.ExpectCount(e.name+".new_final_blocks_while_faulty", len(r.listBlocksBuiltAfter(faulty)), 0)
+		r.ExpectCount(e.name+".new_final_blocks_while_faulty", len(r.Observer.listBlocksBuiltAfter(faulty)), 0)
 	} else {
 		if err := WaitUntil(ctx, "final blocks during the fault", func() bool {
-			return len(r.listBlocksBuiltAfter(faulty)) >= minBlockCount && time.Since(faulty.time) >= minFaultTime
+			return len(r.Observer.listBlocksBuiltAfter(faulty)) >= minBlockCount && time.Since(faulty.time) >= minFaultTime
 		}); err != nil {
 			return err
 		}

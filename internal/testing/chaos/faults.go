@@ -154,14 +154,6 @@ func (n *nodeSet) lacksSigners(hosts []wire.Peer) func(*FinalBlock) bool {
 	}
 }
 
-// awaitBlock returns an episode.whileFaulty that waits for a matching block.
-func (r *Run) awaitBlock(description string, isMatch func(*FinalBlock) bool) func(context.Context, checkpoint) error {
-	return func(ctx context.Context, start checkpoint) error {
-		_, err := r.waitForBlockBuiltAfter(ctx, start, description, isMatch)
-		return err
-	}
-}
-
 func newSleepStep(duration time.Duration) step {
 	return func(ctx context.Context) error { return Sleep(ctx, duration) }
 }

@@ -35,7 +35,7 @@ func (r *Run) waitForGateway(ctx context.Context, index int) error {
 
 // expectOldReceipts expects that the first gateway proves evenly spaced receipts of the whole load so far.
 func (r *Run) expectOldReceipts(ctx context.Context) {
-	outcomes := slices.DeleteFunc(r.listLoadOutcomes(time.Time{}, time.Now()), func(outcome bench.TransferOutcome) bool { return outcome.Number == 0 })
+	outcomes := slices.DeleteFunc(r.load.listOutcomes(time.Time{}, time.Now()), func(outcome bench.TransferOutcome) bool { return outcome.Number == 0 })
 	outcomes = bench.SampleEvenly(outcomes, sampledReceiptCount)
 	endpoint, verifier := client.NewEndpoint(r.gatewayURLs[0], nil), client.NewVerifier(r.Chain, nil)
 	r.ExpectCount("gateway.proved_receipt_count", countMatches(outcomes, func(outcome bench.TransferOutcome) bool {

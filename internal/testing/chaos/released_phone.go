@@ -35,8 +35,9 @@ type releasedPhone struct {
 }
 
 // deliverFromPhone is the load's bench.Options.DeliverTransfer.
-func (r *Run) deliverFromPhone(ctx context.Context, phone *bench.Phone) (final *client.Receipt, _ error) {
-	if !r.usesReleasedPhones.Load() {
+func (l *backgroundLoad) deliverFromPhone(ctx context.Context, phone *bench.Phone) (final *client.Receipt, _ error) {
+	r := l.run
+	if !l.usesReleasedPhones.Load() {
 		return bench.DeliverAsWallet(ctx, phone)
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -7,15 +7,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/tools/audit"
-	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/history"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -40,17 +37,10 @@ type Run struct {
 	// Random is not safe for concurrent use.
 	Random *rand.Rand
 
-	deferredChecks []func()
+	load     backgroundLoad
+	commands commandRunner
 	// extendChain adds epochs to Chain. It is nil on a remote network.
 	extendChain func(*protocol.Chain)
-	// stopLoad ends the load. It is set from Execute on.
-	stopLoad func()
-	// usesReleasedPhones makes the load's next phones follow the policy of version 0.1.
-	usesReleasedPhones atomic.Bool
-
-	mutex sync.Mutex
-	// loadOutcomes is empty unless Scenario.KeepsLoadOutcomes is set.
-	loadOutcomes []bench.TransferOutcome
 }
 
 // runScenario returns a result in every case, and an error unless the result passed.
@@ -63,6 +53,7 @@ func runScenario(ctx context.Context, scenario *Scenario, settings Settings, pri
 		Settings: settings, Random: rand.New(rand.NewPCG(settings.Seed, 0)),
 		nodeSet: nodeSet{scenario: scenario}, expectationLog: expectationLog{PrintProgress: printProgress},
 	}
+	run.load.run, run.commands.run = run, run
 	result := &Result{Scenario: scenario.Name, Seed: settings.Seed}
 	err := run.createDirectory()
 	if err == nil {
@@ -114,10 +105,10 @@ func (r *Run) runOnNetwork(ctx context.Context, result *Result) (err error) {
 		return err
 	}
 	r.Observer = startObserver(ctx, r)
-	result.Bench, err = r.executeUnderLoad(ctx)
+	result.Bench, err = r.load.executeUnderLoad(ctx)
 	r.Observer.stop()
 	r.expectNoExits()
-	for _, check := range r.deferredChecks {
+	for _, check := range r.load.deferredChecks {
 		check()
 	}
 	if err = errors.Join(err, r.History.Close()); ctx.Err() != nil {
@@ -156,49 +147,6 @@ func (r *Run) runStep(ctx context.Context, step func(context.Context, *Run) erro
 	ctx, cancel := context.WithTimeoutCause(ctx, r.Timeout, fmt.Errorf("--scenario-timeout %s has passed", r.Timeout))
 	defer cancel()
 	return step(ctx, r)
-}
-
-func (r *Run) executeUnderLoad(ctx context.Context) (result *bench.Result, err error) {
-	if err := r.runStep(ctx, r.scenario.Prepare); err != nil {
-		return nil, fmt.Errorf("preparing: %w", err)
-	}
-	started, stop, finished := make(chan time.Time, 1), make(chan struct{}), make(chan struct{})
-	r.stopLoad = sync.OnceFunc(func() { close(stop) })
-	options := bench.Options{
-		Load: r.Load, Chain: r.Chain, Endpoints: r.Endpoints, History: r.History, PrintProgress: r.PrintProgress,
-		OnStart: func(startTime time.Time) { started <- startTime }, Stop: stop,
-		DeliverTransfer: r.deliverFromPhone,
-	}
-	if r.scenario.KeepsLoadOutcomes {
-		options.OnTransfer = func(outcome bench.TransferOutcome) {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			r.loadOutcomes = append(r.loadOutcomes, outcome)
-		}
-	}
-	// Only the requested duration is signed ahead, if it is short enough.
-	options.Duration, options.PresignLimit = max(r.Load.Duration, r.Timeout), min(r.Load.PresignLimit, int(r.Load.Rate*r.Load.Duration.Seconds()))
-	var loadErr error
-	go func() {
-		defer close(finished)
-		result, loadErr = bench.Run(ctx, options)
-	}()
-	select {
-	case <-finished:
-		return result, loadErr
-	case startTime := <-started:
-		if err = Sleep(ctx, time.Until(startTime)); err == nil {
-			err = r.runStep(ctx, executeScenario)
-		}
-		if err == nil && r.Load.TracePath == "" {
-			err = Sleep(ctx, time.Until(startTime.Add(r.Load.Duration)))
-		}
-	}
-	if err != nil || r.Load.TracePath == "" {
-		r.stopLoad()
-	}
-	<-finished
-	return result, errors.Join(err, loadErr)
 }
 
 func executeScenario(ctx context.Context, r *Run) error {

@@ -70,7 +70,7 @@ func executeCensor(ctx context.Context, r *Run) error {
 		func() error { return payOverdraft(ctx, r, wallets[overdraftKeyIndex]) },
 		func() error { return listNonceGap(ctx, r) },
 		func() error { return payBeforeFunding(ctx, r, wallets[unfundedKeyIndex]) },
-		func() error { return r.payWithCommand(ctx, commandKeyIndex) },
+		func() error { return r.commands.payWithCommand(ctx, commandKeyIndex) },
 	}, func(step func() error) error { return step() })
 	return errors.Join(err, r.ExpectBehaviorCounts(ctx, byzantine.Censor, byzantine.RefuseReads, byzantine.Rush, byzantine.IgnoreLists, byzantine.SignAnything))
 }

@@ -39,7 +39,7 @@ func executeClockSkew(ctx context.Context, r *Run) error {
 					if _, err := r.Observer.WaitForBlocks(ctx, uint64(len(v.blockingProducers))+1); err != nil {
 						return err
 					}
-					return r.awaitBlock("a certificate without the hosts whose clocks are behind", r.lacksSigners(v.toleratedHosts))(ctx, start)
+					return r.Observer.awaitBlock("a certificate without the hosts whose clocks are behind", r.lacksSigners(v.toleratedHosts))(ctx, start)
 				},
 			},
 			{name: "hosts_behind", faults: []fault{newClockFault(r, -large, v.blockingHosts...)}, haltsFinality: true},
@@ -57,6 +57,6 @@ func executeClockSkew(ctx context.Context, r *Run) error {
 	}
 	return r.runEpisodes(ctx, episode{
 		name: "all_within_limit", faults: []fault{newClockFault(r, small, ahead...), newClockFault(r, -small, excludePeers(r.listAllNodes(), ahead...)...)},
-		maxGap: maxBlockGap, whileFaulty: r.awaitBlock("a block from a leader whose clock is ahead", func(block *FinalBlock) bool { return getTimestampLead(block) > small/2 }),
+		maxGap: maxBlockGap, whileFaulty: r.Observer.awaitBlock("a block from a leader whose clock is ahead", func(block *FinalBlock) bool { return getTimestampLead(block) > small/2 }),
 	})
 }

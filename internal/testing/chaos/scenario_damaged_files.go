@@ -34,10 +34,15 @@ func init() {
 
 // executeDamagedFiles starts with the case that needs another chain to outgrow this one.
 func executeDamagedFiles(ctx context.Context, r *Run) error {
-	return chainSteps(r.useForeignOrderingLog, r.damageWallets, r.damageSigningRecord, r.createRecordInWrongDirectory, r.omitArchiveSetting, r.damageBlockFile)(ctx)
+	d := &damagedFilesSteps{r}
+	return chainSteps(d.useForeignOrderingLog, d.damageWallets, d.damageSigningRecord, d.createRecordInWrongDirectory, d.omitArchiveSetting, d.damageBlockFile)(ctx)
 }
 
-func (r *Run) damageWallets(ctx context.Context) error {
+// damagedFilesSteps has one method for each step of the scenario.
+type damagedFilesSteps struct{ run *Run }
+
+func (d *damagedFilesSteps) damageWallets(ctx context.Context) error {
+	r := d.run
 	// Each pattern ends at the character to change, which stays valid: a digit of the ID, the block number, and the nonce 1.
 	return errors.Join(damageWallet(ctx, r, 1, "chain_id", `"idempotency_key":"[^"]*","chain_id":"[89a-f]*\d`),
 		damageWallet(ctx, r, 2, "receipt", `"number":\d+|"receipt":".{63}`), damageWallet(ctx, r, 3, "next_nonce", `"next\w*":"1`))
@@ -55,12 +60,12 @@ func editFile(path string, edit func(content []byte)) error {
 // damageWallet changes one bit of a field in the last matching record of a wallet that has paid once. Repeating that payment and
 // making another must each give the right result or name the damage.
 func damageWallet(ctx context.Context, r *Run, accountIndex uint64, field, pattern string) error {
-	original, err := r.runWalletSend(ctx, accountIndex, "--id", "first")
+	original, err := r.commands.runWalletSend(ctx, accountIndex, "--id", "first")
 	if err != nil {
 		return err
 	}
 	var damageCount int
-	paths, _ := filepath.Glob(filepath.Join(r.getWalletDirectory(accountIndex), "*", "*")) // the pattern is valid
+	paths, _ := filepath.Glob(filepath.Join(r.commands.getWalletDirectory(accountIndex), "*", "*")) // the pattern is valid
 	for _, path := range slices.Backward(paths) {
 		err = errors.Join(err, editFile(path, func(content []byte) {
 			if match := regexp.MustCompile(pattern).FindIndex(content); match != nil && damageCount == 0 {
@@ -73,7 +78,7 @@ func damageWallet(ctx context.Context, r *Run, accountIndex uint64, field, patte
 	ctx, cancel := context.WithTimeout(ctx, 2*maxResumeDelay)
 	defer cancel()
 	r.ExpectCount("wallet_"+field+".wrong_result_count", countMatches([]string{"first", "second"}, func(order string) bool {
-		payment, err := r.runWalletSend(ctx, accountIndex, "--id", order)
+		payment, err := r.commands.runWalletSend(ctx, accountIndex, "--id", order)
 		r.PrintProgress("the %s order with a damaged %s: %+v, error %v", order, field, payment, err)
 		if err != nil {
 			return !damagePattern.MatchString(strings.ReplaceAll(err.Error(), r.Directory, ""))
@@ -83,7 +88,8 @@ func damageWallet(ctx context.Context, r *Run, accountIndex uint64, field, patte
 	return err
 }
 
-func (r *Run) damageSigningRecord(ctx context.Context) error {
+func (d *damagedFilesSteps) damageSigningRecord(ctx context.Context) error {
+	r := d.run
 	host := r.ListHonestHosts()[0]
 	const zeroedSize = 4096
 	path := filepath.Join(r.getNode(int(host)).DataDirectory, signer.FileName)
@@ -112,7 +118,8 @@ func editConfig(r *Run, peer wire.Peer, name string, assignments ...string) (pat
 }
 
 // createRecordInWrongDirectory uses a configuration that, as under systemd, does not name the host's data directory.
-func (r *Run) createRecordInWrongDirectory(ctx context.Context) error {
+func (d *damagedFilesSteps) createRecordInWrongDirectory(ctx context.Context) error {
+	r := d.run
 	host := r.ListHonestHosts()[0]
 	path, err := editConfig(r, host, "systemd.toml", "data_directory=unused")
 	_, commandErr := RunCommand(ctx, "checker", "record", "create", "--config", path, "--accept-double-signing-risk")
@@ -134,7 +141,8 @@ func startMisconfigured(ctx context.Context, r *Run, producer wire.Peer) (isRead
 }
 
 // omitArchiveSetting starts an archive once as a producer with a short retention. It must lose no block.
-func (r *Run) omitArchiveSetting(ctx context.Context) error {
+func (d *damagedFilesSteps) omitArchiveSetting(ctx context.Context) error {
+	r := d.run
 	producer := r.ListProducers()[1]
 	sample, restart := bench.SampleEvenly(r.Observer.ListBlocks(1), sampledBlockCount), r.newKillFault(producer)
 	restart.inject = chainSteps(restart.inject, func(ctx context.Context) error {
@@ -149,7 +157,8 @@ func (r *Run) omitArchiveSetting(ctx context.Context) error {
 }
 
 // useForeignOrderingLog gives a producer the log of a longer chain. It must name the cause, or be ready and vote.
-func (r *Run) useForeignOrderingLog(ctx context.Context) error {
+func (d *damagedFilesSteps) useForeignOrderingLog(ctx context.Context) error {
+	r := d.run
 	producer := r.ListProducers()[0]
 	size := r.Size
 	size.ProducerCount, size.HostCount, size.BlockIntervalMS = 1, 1, 10
@@ -183,7 +192,8 @@ func (r *Run) useForeignOrderingLog(ctx context.Context) error {
 }
 
 // damageBlockFile changes one bit of a final transfer in a producer's segments. Reads may fail until it has fetched the data again.
-func (r *Run) damageBlockFile(ctx context.Context) error {
+func (d *damagedFilesSteps) damageBlockFile(ctx context.Context) error {
+	r := d.run
 	producer := r.ListProducers()[2]
 	readNewLog, observed := r.followLog(producer), r.Observer.ListBlocks(1)
 	loaded := slices.DeleteFunc(observed, func(block *FinalBlock) bool { return block.Header.TransactionCount == 0 })

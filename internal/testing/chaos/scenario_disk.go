@@ -108,7 +108,7 @@ func newRestoreFault(r *Run, name string, peers []wire.Peer) fault {
 		return os.CopyFS(r.getNode(index).DataDirectory, os.DirFS(getBackupPath(r, index)))
 	}, peers...)
 	f.inject = chainSteps(func(ctx context.Context) error {
-		_, err := r.waitForBlockBuiltAfter(ctx, r.takeCheckpoint(), "a vote that "+name+" rolls back", func(block *FinalBlock) bool {
+		_, err := r.Observer.waitForBlockBuiltAfter(ctx, r.Observer.takeCheckpoint(), "a vote that "+name+" rolls back", func(block *FinalBlock) bool {
 			return !r.lacksSigners(peers)(block)
 		})
 		return err

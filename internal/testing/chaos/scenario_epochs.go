@@ -46,7 +46,7 @@ func executeEpochs(ctx context.Context, r *Run) error {
 		return err
 	}
 	firstNumber := r.Observer.GetLatestNumber()
-	if err := r.waitForBoundaries(ctx, 2); err != nil {
+	if err := r.Observer.waitForBoundaries(ctx, 2); err != nil {
 		return err
 	}
 	r.expectShortBoundaries(firstNumber)
@@ -55,11 +55,13 @@ func executeEpochs(ctx context.Context, r *Run) error {
 		return err
 	}
 	restart := r.newKillFault(r.listAllNodes()...)
-	restart.inject = chainSteps(r.waitForAnnouncement, restart.inject)
+	restart.inject = chainSteps(r.Observer.waitForAnnouncement, restart.inject)
 	err = r.runEpisodes(ctx,
 		episode{
 			name: "wiped", faults: []fault{r.newDiskFault(r.removeData, append(v.listTolerated(), r.getGateway(0))...)},
-			whileFaulty: func(ctx context.Context, _ checkpoint) error { return r.waitForBoundaries(ctx, missedEpochCount) },
+			whileFaulty: func(ctx context.Context, _ checkpoint) error {
+				return r.Observer.waitForBoundaries(ctx, missedEpochCount)
+			},
 		},
 		episode{name: "killed_after_announcement", faults: []fault{restart}, haltsFinality: true})
 	if err := errors.Join(err, r.waitForGateway(ctx, 0)); err != nil {
@@ -87,18 +89,6 @@ func sendDeposit(ctx context.Context, r *Run, sender *client.Client) (*client.Re
 	transfer.Sign(r.Chain.ID, owner)
 	r.recordSubmission(transfer)
 	return sender.Deliver(ctx, transfer, client.DeliveryOptions{})
-}
-
-func (r *Run) getFinalEpoch() *protocol.Epoch { return r.Chain.GetEpoch(r.Observer.GetLatestNumber()) }
-
-func (r *Run) waitForBoundaries(ctx context.Context, count uint64) error {
-	index := r.getFinalEpoch().Index + count
-	return WaitUntil(ctx, fmt.Sprint("a final block of epoch ", index), func() bool { return r.getFinalEpoch().Index >= index })
-}
-
-func (r *Run) waitForAnnouncement(ctx context.Context) error {
-	_, err := r.waitForBlockBuiltAfter(ctx, r.takeCheckpoint(), "an announcement", func(block *FinalBlock) bool { return block.Header.NextEpochHash != protocol.Hash{} })
-	return err
 }
 
 // expectShortBoundaries bounds the gaps before each first announcement and each epoch's first two blocks, from firstNumber on.
@@ -137,7 +127,7 @@ func expectEarnings(ctx context.Context, r *Run, reader *client.Client) error {
 			r.ExpectCount("deposit.earned_amount", int(earnings.GetEarned()), 0)
 			break
 		}
-		if err := r.waitForBoundaries(ctx, 1); err != nil {
+		if err := r.Observer.waitForBoundaries(ctx, 1); err != nil {
 			return err
 		}
 	}

@@ -70,10 +70,10 @@ func (r *Run) followRefusingProducers(ctx context.Context) error {
 	r.ExpectCount("refusal.proved_balance_count", provedCount, sampledAccountCount)
 	r.ExpectAtMost("refusal.balance_lag_blocks", maxLag, float64(1+r.Chain.GetGenesisEpoch().CountBlocks(time.Second/2)))
 	endTime := time.Now()
-	r.deferCheck(func() {
-		outcomes := r.listLoadOutcomes(refusalTime, endTime)
+	r.load.deferCheck(func() {
+		outcomes := r.load.listOutcomes(refusalTime, endTime)
 		r.ExpectCount("refusal.without_receipt_count", countMatches(outcomes, func(outcome bench.TransferOutcome) bool { return outcome.Number == 0 }), 0)
-		r.Measure("refusal.receipt_p99_ms", r.computeP99MS(outcomes))
+		r.Measure("refusal.receipt_p99_ms", r.load.computeP99MS(outcomes))
 	})
 	metrics, err := bench.ReadMetrics(ctx, client.NewEndpoint(r.gatewayURLs[0], nil))
 	r.ExpectAtLeast("refusal.rebuilt_block_count", metrics["bucketchain_gateway_rebuilt_blocks_total"], float64(r.Chain.GetGenesisEpoch().CountBlocks(gatewayDowntime)))
@@ -85,7 +85,7 @@ func (r *Run) leaveVanishedProducers(ctx context.Context) error {
 	if err := chainSteps(r.newDiskFault(r.removeData, r.ListProducers()...).inject, newSleepStep(time.Second))(ctx); err != nil {
 		return err
 	}
-	r.stopLoad()
+	r.load.stop()
 	if err := r.waitForGateway(ctx, 0); err != nil {
 		return err
 	}
@@ -99,10 +99,10 @@ func (r *Run) leaveVanishedProducers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.deferCheck(func() {
+	r.load.deferCheck(func() {
 		r.ExpectCount("successor.start_number", int(number), int(r.Observer.GetLatestNumber()))
 		isLost := func(outcome bench.TransferOutcome) bool { return outcome.Number > number }
-		r.ExpectCount("successor.lost_payment_count", countMatches(r.listLoadOutcomes(time.Time{}, time.Now()), isLost), 0)
+		r.ExpectCount("successor.lost_payment_count", countMatches(r.load.listOutcomes(time.Time{}, time.Now()), isLost), 0)
 	})
 	next, err := startSuccessor(ctx, r, stateDirectory)
 	if err != nil {
@@ -114,7 +114,7 @@ func (r *Run) leaveVanishedProducers(ctx context.Context) error {
 		err = errors.New("the successor's accounts differ from those that the gateway proved")
 	}
 	_, sendErr := RunCommand(ctx, "wallet", "send", "--genesis", next.GetManifest().Genesis, "--endpoints", producer,
-		"--state-dir", r.getWalletDirectory(0), "--test-account", fmt.Sprint(reservedAccountCount), "--to-test-account", "0", "--amount", "1")
+		"--state-dir", r.commands.getWalletDirectory(0), "--test-account", fmt.Sprint(reservedAccountCount), "--to-test-account", "0", "--amount", "1")
 	return errors.Join(err, sendErr, next.Stop(), applyToNodes(r.Network.StartNode, stopped)(ctx), r.waitForGateway(ctx, 0))
 }
 

@@ -61,10 +61,10 @@ type storm struct {
 // runStorms expects a normal p99 soon after each storm.
 func (r *Run) runStorms(ctx context.Context, storms ...storm) error {
 	measureP99MS := func(startTime time.Time) float64 {
-		return r.computeP99MS(r.listLoadOutcomes(startTime, startTime.Add(measurementDuration)))
+		return r.load.computeP99MS(r.load.listOutcomes(startTime, startTime.Add(measurementDuration)))
 	}
 	healthyTime := time.Now().Add(settlingTime)
-	r.deferCheck(func() {
+	r.load.deferCheck(func() {
 		r.ExpectAtMost("healthy.receipt_p99_ms", measureP99MS(healthyTime), float64(r.Chain.GetGenesisEpoch().BlockIntervalMS+maxHealthyExcessMS))
 	})
 	err := Sleep(ctx, 2*settlingTime+measurementDuration)
@@ -76,7 +76,7 @@ func (r *Run) runStorms(ctx context.Context, storms ...storm) error {
 			return err
 		}
 		repairTime := time.Now()
-		r.deferCheck(func() {
+		r.load.deferCheck(func() {
 			r.ExpectAtMost(next.name+".recovered.receipt_p99_ms", measureP99MS(repairTime.Add(recoveryTime)), measureP99MS(healthyTime)+maxNormalExcessMS)
 		})
 		err = Sleep(ctx, recoveryTime+measurementDuration+settlingTime)
@@ -87,7 +87,7 @@ func (r *Run) runStorms(ctx context.Context, storms ...storm) error {
 // injectStorm returns after the repair.
 func (r *Run) injectStorm(ctx context.Context, s *storm) error {
 	hosts := r.ListHonestHosts()
-	r.usesReleasedPhones.Store(s.isReleased)
+	r.load.usesReleasedPhones.Store(s.isReleased)
 	earlierCount, err := r.fetchMetric(ctx, httpRequestsMetric, hosts[len(hosts)-1])
 	if err := cmp.Or(err, chainSteps(s.inject, newSleepStep(s.duration))(ctx)); err != nil {
 		return err

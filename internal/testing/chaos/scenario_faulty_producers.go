@@ -54,7 +54,7 @@ func executeFaultyProducers(ctx context.Context, r *Run) error {
 			framedCount++
 		} else {
 			accused[proposer], provenHeights[proof.Header.Height] = true, true
-			err = errors.Join(err, r.verifyProofOffline(ctx, proof.FraudProof))
+			err = errors.Join(err, r.commands.verifyProofOffline(ctx, proof.FraudProof))
 		}
 	}
 	r.ExpectCount("producers_with_served_fraud_proof", len(accused), len(r.Chain.GetGenesisEpoch().Producers)-r.Chain.GetGenesisEpoch().ProducerQuorum())

@@ -65,10 +65,10 @@ func executeGatewayFaults(ctx context.Context, r *Run) error {
 	floodAsGateways(ctx, r)
 	r.ExpectWithin("flood.max_block_gap", r.Observer.ComputeMaxGap(firstNumber), r.Chain.GetGenesisEpoch().BlockInterval()+time.Second)
 	killTime := time.Now()
-	r.deferCheck(func() {
-		healthyMS := r.computeP99MS(r.listLoadOutcomes(healthyTime, floodTime))
+	r.load.deferCheck(func() {
+		healthyMS := r.load.computeP99MS(r.load.listOutcomes(healthyTime, floodTime))
 		r.Measure("healthy.receipt_p99_ms", healthyMS)
-		r.ExpectAtMost("flood.receipt_p99_ms", r.computeP99MS(r.listLoadOutcomes(floodTime, killTime)), 2*healthyMS+100)
+		r.ExpectAtMost("flood.receipt_p99_ms", r.load.computeP99MS(r.load.listOutcomes(floodTime, killTime)), 2*healthyMS+100)
 	})
 	kill := r.newKillFault(r.getGateway(1))
 	return chainSteps(kill.inject, newSleepStep(gatewayFaultDuration), kill.heal, func(ctx context.Context) error { return r.waitForGateway(ctx, 1) })(ctx)

@@ -148,7 +148,7 @@ func expectForgeriesVoided(ctx context.Context, r *Run, numbers []uint64, finder
 		signed, votesErr := r.fetchSignedBuckets(ctx, height)
 		blindVoteCount += countMatches(signed, func(vote signedBucket) bool { return vote.bucket == proof.Data.Bucket && !vote.isHonest })
 		honestVoteCount += countMatches(signed, func(vote signedBucket) bool { return vote.bucket == proof.Data.Bucket && vote.isHonest })
-		verifyErr := r.verifyProofOffline(ctx, proof.FraudProof)
+		verifyErr := r.commands.verifyProofOffline(ctx, proof.FraudProof)
 		if err = errors.Join(err, votesErr, verifyErr); verifyErr == nil {
 			offlineCount++
 		}

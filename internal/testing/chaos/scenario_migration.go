@@ -48,9 +48,9 @@ func executeMigration(ctx context.Context, r *Run) error {
 	}
 	r.ExpectWithin("migration_pause", time.Since(stopTime), maxMigrationPause)
 	firstNumber := r.Chain.GetLatestEpoch().FirstNumber
-	r.deferCheck(func() {
-		outcomes := r.listLoadOutcomes(time.Time{}, stopTime)
-		r.ExpectAtLeast("transfers_in_version_3_count", float64(countMatches(r.listLoadOutcomes(time.Time{}, time.Now()), func(outcome bench.TransferOutcome) bool { return outcome.Number >= firstNumber })), 1)
+	r.load.deferCheck(func() {
+		outcomes := r.load.listOutcomes(time.Time{}, stopTime)
+		r.ExpectAtLeast("transfers_in_version_3_count", float64(countMatches(r.load.listOutcomes(time.Time{}, time.Now()), func(outcome bench.TransferOutcome) bool { return outcome.Number >= firstNumber })), 1)
 		r.ExpectAtLeast("transfers_before_the_stop_count", float64(len(outcomes)), 1)
 	})
 	r.ExpectAtLeast("open_list.blocks_of_version_3_until_deadline", float64(listed.list.Deadline())+1-float64(firstNumber), 1)

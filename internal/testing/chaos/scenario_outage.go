@@ -67,7 +67,7 @@ func executeStoppedStake(ctx context.Context, r *Run) error {
 	}
 	tolerated := episode{
 		name: "tolerated_hosts", faults: []fault{r.newKillFault(v.toleratedHosts...)},
-		maxGap: maxBlockGap, whileFaulty: r.awaitBlock("a certificate with a backup committee", hasBackups),
+		maxGap: maxBlockGap, whileFaulty: r.Observer.awaitBlock("a certificate with a backup committee", hasBackups),
 	}
 	if r.Chain.GetGenesisEpoch().MaxDraws == 1 {
 		// Blocks are final until the first committee of some bucket lacks a quorum.
@@ -99,10 +99,10 @@ func measureWorstWindow(r *Run, name string, inject step) step {
 	const windowSize, margin, maxP99MS = 10 * time.Second, 2 * time.Second, 2500
 	return func(ctx context.Context) error {
 		startTime := time.Now()
-		r.deferCheck(func() {
+		r.load.deferCheck(func() {
 			var worstP99MS float64
 			for offset := time.Duration(0); offset <= 2*margin; offset += time.Second {
-				worstP99MS = max(worstP99MS, r.computeP99MS(r.listLoadOutcomes(startTime.Add(offset), startTime.Add(offset+windowSize))))
+				worstP99MS = max(worstP99MS, r.load.computeP99MS(r.load.listOutcomes(startTime.Add(offset), startTime.Add(offset+windowSize))))
 			}
 			r.ExpectAtMost(name+".worst_window_p99_ms", worstP99MS, maxP99MS)
 		})

@@ -95,7 +95,7 @@ func (o *overload) startBackgroundClients(ctx context.Context, phase string, dur
 
 // runGreedyPhase expects that two senders cannot delay the others.
 func (o *overload) runGreedyPhase(ctx context.Context) error {
-	start := o.takeCheckpoint()
+	start := o.Observer.takeCheckpoint()
 	o.startBackgroundClients(ctx, "greedy", greedyDuration)()
 	endTime := time.Now()
 	if err := Sleep(ctx, maxResumeDelay); err != nil {
@@ -111,7 +111,7 @@ func (o *overload) runGreedyPhase(ctx context.Context) error {
 
 // runFloodPhase expects that blocks stay on time and that the others get a share of them.
 func (o *overload) runFloodPhase(ctx context.Context) error {
-	start, producers := o.takeCheckpoint(), o.ListProducers()
+	start, producers := o.Observer.takeCheckpoint(), o.ListProducers()
 	endTime := start.time.Add(floodDuration)
 	finishBackground := o.startBackgroundClients(ctx, "flood", floodDuration)
 	var flood answerTally
@@ -124,7 +124,7 @@ func (o *overload) runFloodPhase(ctx context.Context) error {
 	later, laterErr := o.samplePeaks(ctx, residentMemoryMetric, producers, newDeadlineCheck(endTime))
 	o.expectTimelyBlocks("flood", start)
 	var finalCount float64
-	for _, block := range o.listBlocksBuiltAfter(start) {
+	for _, block := range o.Observer.listBlocksBuiltAfter(start) {
 		if block.Time.Before(endTime) {
 			finalCount += float64(block.Header.TransactionCount)
 		}
@@ -155,7 +155,7 @@ func (o *overload) expectTimelyBlocks(phase string, start checkpoint) {
 
 // countLoadReceipts counts the matching executed transfers of the load that were scheduled between the two times.
 func (o *overload) countLoadReceipts(startTime, endTime time.Time, isMatch func(bench.TransferOutcome) bool) float64 {
-	return float64(countMatches(o.listLoadOutcomes(startTime, endTime), func(outcome bench.TransferOutcome) bool {
+	return float64(countMatches(o.load.listOutcomes(startTime, endTime), func(outcome bench.TransferOutcome) bool {
 		return outcome.Status == history.StatusExecuted && isMatch(outcome)
 	}))
 }

@@ -133,35 +133,15 @@ func (r *Run) listNodeDirectories(peers []wire.Peer) (directories []string) {
 	return directories
 }
 
-// changeConfiguration runs the operators' commands, with flags for 'stake propose', and returns once a final block has the result.
-func (r *Run) changeConfiguration(ctx context.Context, name string, signerDirectories []string, flags ...string) error {
-	proposal := []string{"--proposal", filepath.Join(r.Directory, name+".json")}
-	approvals, sequence := []string{"--approvals", filepath.Join(r.Directory, name+"-approvals")}, r.Chain.GetLatestEpoch().Configuration.Sequence+1
-	commands := [][]string{slices.Concat([]string{"propose"}, proposal, flags)}
-	for _, directory := range signerDirectories {
-		commands = append(commands, slices.Concat([]string{"approve", "--node-dir", directory}, proposal, approvals))
-	}
-	for _, command := range append(commands, slices.Concat([]string{"apply"}, proposal, approvals)) {
-		if err := r.runStakeCommand(ctx, nil, name, command...); err != nil {
-			return err
-		}
-	}
-	if err := WaitUntil(ctx, "the configuration "+name, func() bool { return r.getFinalEpoch().Configuration.Sequence == sequence }); err != nil {
-		return err
-	}
-	// Operators repeat the command until the configuration is applied, and that is no error.
-	return r.runStakeCommand(ctx, nil, name, slices.Concat([]string{"apply"}, proposal, approvals)...)
-}
-
 // changeParameters returns once blocks have the new interval.
 func (r *Run) changeParameters(ctx context.Context, name string, interval time.Duration, flags ...string) error {
 	signers := r.listNodeDirectories(slices.Concat(r.ListProducers(), r.ListHonestHosts()))
-	if err := r.changeConfiguration(ctx, name, signers, append(flags, "--block-interval", interval.String())...); err != nil {
+	if err := r.commands.changeConfiguration(ctx, name, signers, append(flags, "--block-interval", interval.String())...); err != nil {
 		return err
 	}
 	// A busy machine can only lengthen a gap, so the shortest one shows the interval.
 	const minGapCount = 8
-	firstNumber, shortest := r.getFinalEpoch().FirstNumber, time.Duration(math.MaxInt64)
+	firstNumber, shortest := r.Observer.getFinalEpoch().FirstNumber, time.Duration(math.MaxInt64)
 	err := WaitUntil(ctx, "a gap of "+interval.String(), func() bool {
 		blocks := r.Observer.ListBlocks(firstNumber)
 		for index := 1; index < len(blocks); index++ {

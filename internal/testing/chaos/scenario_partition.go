@@ -27,7 +27,7 @@ func init() {
 			return []episode{
 				{
 					name: "minority", faults: []fault{r.newLinkFault(byzantine.LinkFault{Delay: 2 * time.Second}, v.toleratedHosts...)},
-					maxGap: maxBlockGap, whileFaulty: r.awaitBlock("a certificate without the slow hosts", r.lacksSigners(v.toleratedHosts)),
+					maxGap: maxBlockGap, whileFaulty: r.Observer.awaitBlock("a certificate without the slow hosts", r.lacksSigners(v.toleratedHosts)),
 				},
 				{name: "blocking", faults: []fault{r.newLinkFault(byzantine.LinkFault{Delay: 500 * time.Millisecond}, v.blockingHosts...)}},
 				{name: "all", faults: []fault{r.newLinkFault(byzantine.LinkFault{Peers: r.listAllNodes(), Delay: 200 * time.Millisecond, LossRate: 0.02}, r.ListHonestHosts()...)}},

@@ -52,14 +52,14 @@ func executePoolChurn(ctx context.Context, r *Run) error {
 	if err := errors.Join(err, r.Network.KillNode(int(hosts[1])), expectWrongDepositCostsItsFee(ctx, r, reader), runNewcomer(ctx, r, reader)); err != nil {
 		return err
 	}
-	bonds, err := r.waitForBonds(ctx, reader, "the removal of both founders", func(bonds *client.Bonds) bool {
+	bonds, err := r.Observer.waitForBonds(ctx, reader, "the removal of both founders", func(bonds *client.Bonds) bool {
 		return countBonds(bonds, exitingKey, (*protocol.Bond).IsInPool)+countBonds(bonds, deadKey, (*protocol.Bond).IsInPool) == 0
 	})
 	if err != nil {
 		return err
 	}
 	leftCount := int(founders[0].CheckerCount + founders[1].CheckerCount)
-	r.ExpectCount("removed_checker_count", len(r.listRemovedKeys()), leftCount+1)
+	r.ExpectCount("removed_checker_count", len(r.Observer.listRemovedKeys()), leftCount+1)
 	r.ExpectCount("active_bond_count", countMatches(bonds.Table.Bonds, func(bond protocol.Bond) bool { return bond.Status == protocol.BondActive }), int(r.Size.CheckerCount)-leftCount)
 	r.ExpectCount("forfeited_amount", int(bonds.Table.ForfeitedTotal), 0)
 	r.Measure("epoch_count", float64(bonds.Epoch.Index))
@@ -93,7 +93,7 @@ func runNewcomer(ctx context.Context, r *Run, reader *client.Client) error {
 	nodeKey, ownerFlags := host.NodeKey.PublicKey(), []string{"--node-dir", host.directory, "--test-account", fmt.Sprint(operatorAccount)}
 	// The second wallet has never seen the first one's deposit.
 	for _, store := range []string{"operator", "operator", "second-device"} {
-		if err := r.runStakeCommand(ctx, nil, store, append([]string{"bond"}, ownerFlags...)...); err != nil {
+		if err := r.commands.runStakeCommand(ctx, nil, store, append([]string{"bond"}, ownerFlags...)...); err != nil {
 			return err
 		}
 	}
@@ -101,9 +101,9 @@ func runNewcomer(ctx context.Context, r *Run, reader *client.Client) error {
 	var stake stakeviews.StakeView
 	waitForStatus := func(expected string) error {
 		var statusErr error
-		_, err := r.waitForBonds(ctx, reader, "the newcomer's status "+expected, func(*client.Bonds) bool {
+		_, err := r.Observer.waitForBonds(ctx, reader, "the newcomer's status "+expected, func(*client.Bonds) bool {
 			stake = stakeviews.StakeView{}
-			if statusErr = r.runStakeCommand(ctx, &stake, "operator", append([]string{"status"}, ownerFlags...)...); statusErr != nil {
+			if statusErr = r.commands.runStakeCommand(ctx, &stake, "operator", append([]string{"status"}, ownerFlags...)...); statusErr != nil {
 				return true
 			}
 			status := "queued"
@@ -121,16 +121,16 @@ func runNewcomer(ctx context.Context, r *Run, reader *client.Client) error {
 		return err
 	}
 	checkerKey := host.CheckerKeys[0].PublicKey().Bytes()
-	if err := r.waitForVote(ctx, checkerKey); err != nil {
+	if err := r.Observer.waitForVote(ctx, checkerKey); err != nil {
 		return err
 	}
 	if err := errors.Join(r.Network.KillNode(host.index), r.Network.StartNode(host.index)); err != nil {
 		return err
 	}
-	if err := r.waitForVote(ctx, checkerKey); err != nil {
+	if err := r.Observer.waitForVote(ctx, checkerKey); err != nil {
 		return fmt.Errorf("after the newcomer's restart: %w", err)
 	}
-	if err := r.runStakeCommand(ctx, nil, "operator", append([]string{"exit"}, ownerFlags...)...); err != nil {
+	if err := r.commands.runStakeCommand(ctx, nil, "operator", append([]string{"exit"}, ownerFlags...)...); err != nil {
 		return err
 	}
 	if err := waitForStatus("repaid"); err != nil {
@@ -145,7 +145,7 @@ func runNewcomer(ctx context.Context, r *Run, reader *client.Client) error {
 	r.ExpectCount("newcomer.deposited_amount", int(stake.Earnings.Deposited), int(epoch.Configuration.BondAmount))
 	r.ExpectAtLeast("newcomer.earned_amount", float64(stake.Earnings.Earned), 1)
 	r.ExpectCount("newcomer.balance_gain", int(account.Balance)-protocol.TestAccountBalance, int(stake.Earnings.Earned)-int(account.Nonce*epoch.MinFee))
-	if err := r.runStakeCommand(ctx, nil, "operator", append([]string{"bond"}, ownerFlags...)...); !errors.Is(err, client.ErrDepositSpent) {
+	if err := r.commands.runStakeCommand(ctx, nil, "operator", append([]string{"bond"}, ownerFlags...)...); !errors.Is(err, client.ErrDepositSpent) {
 		return errors.Join(errors.New("after the repayment, stake bond does not report the spent deposit"), err)
 	}
 	return nil

@@ -66,7 +66,7 @@ func executeReplaceProducer(ctx context.Context, r *Run) error {
 		return err
 	}
 	signers := append(r.listNodeDirectories(slices.Concat(founders[1:], r.ListHonestHosts())), joiner.directory)
-	if err := r.changeConfiguration(ctx, "producers", signers, "--producers", ceremony); err != nil {
+	if err := r.commands.changeConfiguration(ctx, "producers", signers, "--producers", ceremony); err != nil {
 		return err
 	}
 	if err := r.waitForNewNode(ctx, joiner); err != nil {
@@ -78,13 +78,13 @@ func executeReplaceProducer(ctx context.Context, r *Run) error {
 	}
 	// Each seal now needs the newcomer's share.
 	r.AllowExit(founders[0])
-	if err := errors.Join(r.Network.KillNode(int(founders[0])), r.Network.KillNode(int(founders[1])), r.waitForBoundaries(ctx, 1)); err != nil {
+	if err := errors.Join(r.Network.KillNode(int(founders[0])), r.Network.KillNode(int(founders[1])), r.Observer.waitForBoundaries(ctx, 1)); err != nil {
 		return err
 	}
 	if err := errors.Join(r.Network.KillNode(joiner.index), r.Network.StartNode(joiner.index), r.waitForNewNode(ctx, joiner)); err != nil {
 		return fmt.Errorf("after the newcomer's restart: %w", err)
 	}
-	if _, err := r.waitForBlockBuiltAfter(ctx, r.takeCheckpoint(), "a block after the newcomer's restart", nil); err != nil {
+	if _, err := r.Observer.waitForBlockBuiltAfter(ctx, r.Observer.takeCheckpoint(), "a block after the newcomer's restart", nil); err != nil {
 		return err
 	}
 	// These nodes start again from the genesis, with its seal key and producers. The leaf has the address of no founder.
@@ -103,7 +103,7 @@ func executeReplaceProducer(ctx context.Context, r *Run) error {
 
 // checkReplacedProducer reads the status of peer once the other nodes have disconnected it.
 func (r *Run) checkReplacedProducer(ctx context.Context, peer wire.Peer) error {
-	if err := r.waitForBoundaries(ctx, 2); err != nil {
+	if err := r.Observer.waitForBoundaries(ctx, 2); err != nil {
 		return err
 	}
 	var detail string
@@ -173,7 +173,7 @@ func executeReplacePool(ctx context.Context, r *Run) error {
 	for index := range replacedHostCount {
 		joiner, err := r.startNewHost(ctx, fmt.Sprint("newcomer-", index), index == 0)
 		if err == nil {
-			err = r.runStakeCommand(ctx, nil, "operator", "bond", "--node-dir", joiner.directory, "--test-account", fmt.Sprint(operatorAccount))
+			err = r.commands.runStakeCommand(ctx, nil, "operator", "bond", "--node-dir", joiner.directory, "--test-account", fmt.Sprint(operatorAccount))
 		}
 		if err != nil {
 			return err
@@ -181,15 +181,15 @@ func executeReplacePool(ctx context.Context, r *Run) error {
 		joiners = append(joiners, joiner)
 	}
 	// A founder leaves in each epoch that a newcomer joins, or later.
-	if _, err := r.waitForBonds(ctx, reader, "a waiting bond", func(bonds *client.Bonds) bool { return len(bonds.Table.Bonds) > replacedHostCount }); err != nil {
+	if _, err := r.Observer.waitForBonds(ctx, reader, "a waiting bond", func(bonds *client.Bonds) bool { return len(bonds.Table.Bonds) > replacedHostCount }); err != nil {
 		return err
 	}
 	for _, peer := range founders {
-		if err := r.runStakeCommand(ctx, nil, "founder", "exit", "--node-dir", filepath.Dir(r.getConfigPath(peer))); err != nil {
+		if err := r.commands.runStakeCommand(ctx, nil, "founder", "exit", "--node-dir", filepath.Dir(r.getConfigPath(peer))); err != nil {
 			return err
 		}
 	}
-	bonds, err := r.waitForBonds(ctx, reader, "a pool of the newcomers alone", func(bonds *client.Bonds) bool {
+	bonds, err := r.Observer.waitForBonds(ctx, reader, "a pool of the newcomers alone", func(bonds *client.Bonds) bool {
 		return bonds.Epoch.CheckerCount == replacedHostCount && !slices.ContainsFunc(joiners, func(joiner *newcomer) bool {
 			return countBonds(bonds, joiner.NodeKey.PublicKey(), (*protocol.Bond).IsInPool) == 0
 		})
@@ -209,7 +209,7 @@ func executeReplacePool(ctx context.Context, r *Run) error {
 		return err
 	}
 	for _, joiner := range []*newcomer{joiners[1], joiners[0]} {
-		if err := errors.Join(r.restartWithEmptyDisk(joiner.index), r.waitForNewNode(ctx, joiner), r.waitForVote(ctx, joiner.CheckerKeys[0].PublicKey().Bytes())); err != nil {
+		if err := errors.Join(r.restartWithEmptyDisk(joiner.index), r.waitForNewNode(ctx, joiner), r.Observer.waitForVote(ctx, joiner.CheckerKeys[0].PublicKey().Bytes())); err != nil {
 			return err
 		}
 	}

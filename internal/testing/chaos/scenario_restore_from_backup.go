@@ -32,7 +32,7 @@ func init() {
 
 // waitForSeededMoment returns at a seeded time within the block interval after a new block with transfers.
 func (r *Run) waitForSeededMoment(ctx context.Context) error {
-	if _, err := r.waitForBlockBuiltAfter(ctx, r.takeCheckpoint(), "a block with transfers", func(block *FinalBlock) bool {
+	if _, err := r.Observer.waitForBlockBuiltAfter(ctx, r.Observer.takeCheckpoint(), "a block with transfers", func(block *FinalBlock) bool {
 		return block.Header.TransactionCount > 0
 	}); err != nil {
 		return err
@@ -63,14 +63,14 @@ func executeRestoreFromBackup(ctx context.Context, r *Run) error {
 	if err := runForEach(outage, func(f fault) error { return f.inject(ctx) }); err != nil {
 		return err
 	}
-	r.stopLoad()
+	r.load.stop()
 	if _, err := RunCommand(ctx, append([]string{"producer", "restore"}, flags...)...); err != nil {
 		return err
 	}
 	if err := runForEach(outage, func(f fault) error { return f.heal(ctx) }); err != nil {
 		return err
 	}
-	r.deferCheck(func() { r.expectRebuiltReceipts(context.WithoutCancel(ctx), backup.Number) })
+	r.load.deferCheck(func() { r.expectRebuiltReceipts(context.WithoutCancel(ctx), backup.Number) })
 	return nil
 }
 
@@ -78,7 +78,7 @@ func executeRestoreFromBackup(ctx context.Context, r *Run) error {
 func (r *Run) expectRebuiltReceipts(ctx context.Context, backupNumber uint64) {
 	ctx, cancel := context.WithTimeout(ctx, maxRebuildDelay)
 	defer cancel()
-	outcomes := slices.DeleteFunc(r.listLoadOutcomes(time.Time{}, time.Now()), func(outcome bench.TransferOutcome) bool { return outcome.Number <= backupNumber })
+	outcomes := slices.DeleteFunc(r.load.listOutcomes(time.Time{}, time.Now()), func(outcome bench.TransferOutcome) bool { return outcome.Number <= backupNumber })
 	idsByNumber := map[uint64][]protocol.Hash{}
 	r.ExpectAtLeast("receipts_after_backup_count", float64(len(outcomes)), 1)
 	r.ExpectCount("lost_receipt_count", countMatches(outcomes, func(outcome bench.TransferOutcome) bool {

@@ -51,7 +51,7 @@ func executeRestoreFromGateway(ctx context.Context, r *Run) error {
 	if err := r.waitForGateway(ctx, 0); err != nil {
 		return err
 	}
-	repair := r.takeCheckpoint()
+	repair := r.Observer.takeCheckpoint()
 	directory, _, err := exportFromGateway(ctx, r)
 	if err == nil {
 		_, err = RunCommand(ctx, "producer", "restore", "--config", r.getConfigPath(0), "--data-dir", r.getNode(0).DataDirectory, "--dir", directory)
@@ -60,7 +60,7 @@ func executeRestoreFromGateway(ctx context.Context, r *Run) error {
 	if err := cmp.Or(err, wipe.heal(ctx)); err != nil {
 		return err
 	}
-	if _, err := r.waitForBlockBuiltAfter(ctx, repair, "a new final block", nil); err != nil {
+	if _, err := r.Observer.waitForBlockBuiltAfter(ctx, repair, "a new final block", nil); err != nil {
 		return err
 	}
 	r.ExpectWithin("restart_to_final_block", time.Since(startTime), 10*time.Second)

@@ -34,13 +34,13 @@ func executeRollingUpgrade(ctx context.Context, r *Run) error {
 	if _, err := r.waitUntilReady(ctx, checkpoint{}); err != nil {
 		return err
 	}
-	start, release, count := r.takeCheckpoint(), api.Release+".1", len(r.Endpoints)
+	start, release, count := r.Observer.takeCheckpoint(), api.Release+".1", len(r.Endpoints)
 	for _, index := range r.Random.Perm(count) {
 		if err := r.upgradeNode(ctx, index, release); err != nil {
 			return err
 		}
 	}
-	if _, err := r.waitForBlockBuiltAfter(ctx, r.takeCheckpoint(), "a block after the last upgrade", nil); err != nil {
+	if _, err := r.Observer.waitForBlockBuiltAfter(ctx, r.Observer.takeCheckpoint(), "a block after the last upgrade", nil); err != nil {
 		return err
 	}
 	r.ExpectWithin("max_gap", r.Observer.ComputeMaxGap(start.number), maxResumeDelay)

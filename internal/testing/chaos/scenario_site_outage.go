@@ -81,11 +81,11 @@ func executeSiteOutage(ctx context.Context, r *Run) error {
 		{inject: applyToNodes(r.Network.PauseNode, gateway), heal: applyToNodes(r.Network.ResumeNode, gateway)},
 	}
 	err := r.runEpisodes(ctx, episode{name: "outage", faults: faults, whileFaulty: func(ctx context.Context, start checkpoint) error {
-		r.deferCheck(func() {
-			healthyMS := r.computeMedianQuantileMS(healthyTime.Add(siteSettlingTime), siteWindowDuration, 0.99)
+		r.load.deferCheck(func() {
+			healthyMS := r.load.computeMedianQuantileMS(healthyTime.Add(siteSettlingTime), siteWindowDuration, 0.99)
 			r.Measure("healthy.receipt_p99_ms", healthyMS)
-			r.Measure("outage.first_3_s.receipt_p99_ms", r.computeP99MS(r.listLoadOutcomes(start.time, start.time.Add(siteSettlingTime))))
-			r.ExpectAtMost("outage.receipt_p99_ms", r.computeMedianQuantileMS(start.time.Add(siteSettlingTime), siteWindowDuration, 0.99), math.Round(maxOutageSlowdown*healthyMS+outageMarginMS))
+			r.Measure("outage.first_3_s.receipt_p99_ms", r.load.computeP99MS(r.load.listOutcomes(start.time, start.time.Add(siteSettlingTime))))
+			r.ExpectAtMost("outage.receipt_p99_ms", r.load.computeMedianQuantileMS(start.time.Add(siteSettlingTime), siteWindowDuration, 0.99), math.Round(maxOutageSlowdown*healthyMS+outageMarginMS))
 		})
 		return Sleep(ctx, phaseDuration)
 	}})

@@ -87,8 +87,8 @@ func executeSlashing(ctx context.Context, r *Run) error {
 	isGuilty := maps.Clone(doubleVoters)
 	maps.Copy(isGuilty, blindVoters)
 	// An update that was approved or announced before the notices were overdue may lack them, and the next may not.
-	lastIndex := r.getFinalEpoch().Index + 3
-	bonds, waitErr := r.waitForBonds(ctx, reader, "the forfeits", func(bonds *client.Bonds) bool {
+	lastIndex := r.Observer.getFinalEpoch().Index + 3
+	bonds, waitErr := r.Observer.waitForBonds(ctx, reader, "the forfeits", func(bonds *client.Bonds) bool {
 		return bonds.Epoch.Index >= lastIndex || !slices.ContainsFunc(bonds.Table.Bonds, func(bond protocol.Bond) bool { return isGuilty[bond.CheckerKey] && !bond.IsForfeited })
 	})
 	if err := errors.Join(err, waitErr); err != nil {
@@ -101,7 +101,7 @@ func executeSlashing(ctx context.Context, r *Run) error {
 		return !r.isDishonestKey(bond.CheckerKey) && bond.Status != protocol.BondActive
 	}), 0)
 	r.ExpectCount("forfeited_amount", int(bonds.Table.ForfeitedTotal), len(isGuilty)*int(bonds.Epoch.Configuration.BondAmount))
-	r.ExpectAtLeast("removed_checker_count", float64(len(r.listRemovedKeys())), 1)
+	r.ExpectAtLeast("removed_checker_count", float64(len(r.Observer.listRemovedKeys())), 1)
 	// The smaller pool must go on.
 	_, err = r.Observer.WaitForBlocks(ctx, 1)
 	return err

@@ -10,7 +10,6 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
-	"github.com/sitarapay/bucketchain/internal/tools/bench"
 )
 
 const (
@@ -66,17 +65,17 @@ func executeSlowProducer(ctx context.Context, r *Run) error {
 		}
 		r.ExpectWithin(name+".heal_to_leading_and_admitting", time.Since(healTime), maxReturnDelay)
 	}
-	r.deferCheck(func() {
-		deadP99MS := r.computeSteadyQuantileMS(startTimes[0], 0.99)
+	r.load.deferCheck(func() {
+		deadP99MS := r.load.computeSteadyQuantileMS(startTimes[0], 0.99)
 		r.Measure("dead.receipt_p99_ms", deadP99MS)
 		// Each phone starts at a random producer. If at most this share of all phones is late, then at most 1% of the
 		// slow producer's own are.
 		lateShare := 0.01 / float64(len(r.Chain.GetGenesisEpoch().Producers))
 		for index, startTime := range startTimes[1:] {
 			name := names[1+index]
-			r.Measure(name+".first_7_s.receipt_p99_ms", r.computeP99MS(r.listLoadOutcomes(startTime, startTime.Add(detectionTime))))
-			r.Measure(name+".receipt_p99_ms", r.computeSteadyQuantileMS(startTime, 0.99))
-			r.ExpectAtMost(name+".own_users.receipt_p99_bound_ms", r.computeSteadyQuantileMS(startTime, 1-lateShare), math.Round(maxSlowdown*deadP99MS))
+			r.Measure(name+".first_7_s.receipt_p99_ms", r.load.computeP99MS(r.load.listOutcomes(startTime, startTime.Add(detectionTime))))
+			r.Measure(name+".receipt_p99_ms", r.load.computeSteadyQuantileMS(startTime, 0.99))
+			r.ExpectAtMost(name+".own_users.receipt_p99_bound_ms", r.load.computeSteadyQuantileMS(startTime, 1-lateShare), math.Round(maxSlowdown*deadP99MS))
 		}
 	})
 	return nil
@@ -118,28 +117,4 @@ func (r *Run) waitForReturn(ctx context.Context, producer wire.Peer) error {
 		count, err := r.fetchMetric(ctx, admittedTransfersMetric, producer)
 		return err == nil && count-firstCount >= r.Load.Rate/2/float64(len(r.Chain.GetGenesisEpoch().Producers))
 	})
-}
-
-// computeSteadyQuantileMS is computeMedianQuantileMS for the windows after the detection of a fault at startTime.
-func (r *Run) computeSteadyQuantileMS(startTime time.Time, quantile float64) float64 {
-	return r.computeMedianQuantileMS(startTime.Add(detectionTime), windowDuration, quantile)
-}
-
-// computeMedianQuantileMS returns the median, over windowCount windows from startTime on, of a quantile of the times
-// to a receipt. A window without transfers counts as the timeout.
-func (r *Run) computeMedianQuantileMS(startTime time.Time, duration time.Duration, quantile float64) float64 {
-	quantiles := slices.Repeat([]time.Duration{r.Load.Timeout}, windowCount)
-	for window := range quantiles {
-		windowStart := startTime.Add(time.Duration(window) * duration)
-		var latencies []time.Duration
-		for _, outcome := range r.listLoadOutcomes(windowStart, windowStart.Add(duration)) {
-			latencies = append(latencies, outcome.GetLatency(r.Load.Timeout))
-		}
-		slices.Sort(latencies)
-		if len(latencies) > 0 {
-			quantiles[window] = latencies[int(quantile*float64(len(latencies)))]
-		}
-	}
-	slices.Sort(quantiles)
-	return bench.ConvertToMS(quantiles[windowCount/2])
 }

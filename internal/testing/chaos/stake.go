@@ -2,11 +2,7 @@ package chaos
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -66,16 +62,6 @@ func (r *Run) startNewNode(ctx context.Context, name string, role api.Role, hasA
 	return node, err
 }
 
-// runStakeCommand runs a subcommand of 'stake' with its own state directory for each value of store. result may be nil.
-func (r *Run) runStakeCommand(ctx context.Context, result any, store string, arguments ...string) error {
-	output, err := RunCommand(ctx, slices.Concat([]string{"stake"}, arguments,
-		[]string{"--json", "--genesis", r.GenesisPath, "--endpoints", strings.Join(r.Endpoints, ","), "--state-dir", filepath.Join(r.Directory, "wallet-"+store)})...)
-	if err != nil || result == nil {
-		return err
-	}
-	return json.Unmarshal(output, result)
-}
-
 func readBonds(ctx context.Context, reader *client.Client) (*client.Bonds, error) {
 	latest, err := reader.RefreshLatestCertificate(ctx)
 	if err != nil {
@@ -84,42 +70,7 @@ func readBonds(ctx context.Context, reader *client.Client) (*client.Bonds, error
 	return reader.GetBonds(ctx, latest)
 }
 
-// waitForBonds returns the first bond table of a current epoch for which isDone holds. description completes "waiting for".
-func (r *Run) waitForBonds(ctx context.Context, reader *client.Client, description string, isDone func(*client.Bonds) bool) (*client.Bonds, error) {
-	for {
-		bonds, err := readBonds(ctx, reader)
-		if err == nil && isDone(bonds) {
-			return bonds, nil
-		} else if err == nil {
-			err = WaitUntil(ctx, "the next epoch", func() bool { return r.getFinalEpoch().Index > bonds.Epoch.Index })
-		}
-		if err != nil {
-			return nil, fmt.Errorf("waiting for %s: %w", description, err)
-		}
-	}
-}
-
 // countBonds returns the count of the bonds with nodeKey for which isMatch holds.
 func countBonds(bonds *client.Bonds, nodeKey protocol.PublicKey, isMatch func(*protocol.Bond) bool) int {
 	return countMatches(bonds.Table.Bonds, func(bond protocol.Bond) bool { return bond.NodeKey == nodeKey && isMatch(&bond) })
-}
-
-// waitForVote returns once the checker with key is among the signers of a new certificate.
-func (r *Run) waitForVote(ctx context.Context, key protocol.BLSKey) error {
-	_, err := r.waitForBlockBuiltAfter(ctx, r.takeCheckpoint(), "a certificate with the newcomer's vote", func(block *FinalBlock) bool {
-		epoch := r.Chain.GetEpoch(block.Header.Number)
-		return slices.ContainsFunc(block.Signers.Indexes(), func(checker uint32) bool { return epoch.GetCheckerKey(checker) == key })
-	})
-	return err
-}
-
-// listRemovedKeys returns the checker keys that any epoch so far has removed from the pool.
-func (r *Run) listRemovedKeys() (removed []protocol.BLSKey) {
-	epochs := r.Chain.ListEpochs()
-	for index := 2; index < len(epochs); index++ {
-		for _, checker := range epochs[index].Record.Removed {
-			removed = append(removed, epochs[index-1].GetCheckerKey(checker))
-		}
-	}
-	return removed
 }
