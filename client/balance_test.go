@@ -116,7 +116,7 @@ func TestGoingFeeLeavesTheFundsOfEveryRow(t *testing.T) {
 				f := newFixtureWithMinFee(t)
 				sender := f.openDevice()
 				f.sendConcurrently(sender, []client.PaymentRequest{newDrainingRequest(cost + spare)})
-				f.GoingFee.Store(5)
+				f.SuggestedFee.Store(5)
 				_, err := sender.SendBatch(f.ctx, newBatch(rowCount), nil)
 				f.requireSuccess(err)
 				f.requireReceived(uint64(rowCount))

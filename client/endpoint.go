@@ -68,8 +68,8 @@ type Endpoint struct {
 	// base is nil for an invalid URL.
 	base       *url.URL
 	httpClient *http.Client
-	// goingFee, if set, receives the hint of each response that has one.
-	goingFee *atomic.Uint64
+	// suggestedFee, if set, receives the hint of each response that has one.
+	suggestedFee *atomic.Uint64
 }
 
 // NewHTTPClient returns a client that keeps many idle connections to each host and follows no redirect,
@@ -144,9 +144,9 @@ func (e *Endpoint) openResponse(request *http.Request) (*http.Response, error) {
 		failure.URL = redactURL(*request.URL)
 		return nil, transportError{failure}
 	}
-	if err == nil && e.goingFee != nil {
+	if err == nil && e.suggestedFee != nil {
 		if fee, err := strconv.ParseUint(response.Header.Get(api.GoingFeeHeader), 10, 64); err == nil {
-			e.goingFee.Store(fee)
+			e.suggestedFee.Store(fee)
 		}
 	}
 	if err != nil || response.StatusCode/100 == 2 {

@@ -81,7 +81,7 @@ func (b *budget) getFeeLimit() uint64 {
 func (b *budget) computeDefaultFee(extraCount uint64) uint64 {
 	s := b.sender
 	minFee := s.client.getMinFee()
-	surcharge := max(min(s.client.endpoints.goingFee.Load(), b.getFeeLimit()), minFee) - minFee
+	surcharge := max(min(s.client.endpoints.suggestedFee.Load(), b.getFeeLimit()), minFee) - minFee
 	if surcharge == 0 || s.options.Sponsor != nil {
 		return minFee + surcharge
 	}

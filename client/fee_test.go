@@ -14,16 +14,16 @@ import (
 )
 
 func TestRequestWithoutAFeePaysTheGoingFeeWithinItsLimits(t *testing.T) {
-	for name, test := range map[string]struct{ goingFee, maxFee, requestFee, amount, expected uint64 }{
-		"going fee":     {goingFee: 7, amount: 100, expected: 7},
-		"default limit": {goingFee: math.MaxUint64, amount: 100, expected: 10},
-		"chosen limit":  {goingFee: 500, maxFee: 40, amount: 100, expected: 40},
-		"named fee":     {goingFee: 7, requestFee: 2, amount: 100, expected: 2},
-		"whole balance": {goingFee: 7, amount: protocol.TestAccountBalance - 3, expected: 3},
+	for name, test := range map[string]struct{ suggestedFee, maxFee, requestFee, amount, expected uint64 }{
+		"going fee":     {suggestedFee: 7, amount: 100, expected: 7},
+		"default limit": {suggestedFee: math.MaxUint64, amount: 100, expected: 10},
+		"chosen limit":  {suggestedFee: 500, maxFee: 40, amount: 100, expected: 40},
+		"named fee":     {suggestedFee: 7, requestFee: 2, amount: 100, expected: 2},
+		"whole balance": {suggestedFee: 7, amount: protocol.TestAccountBalance - 3, expected: 3},
 	} {
 		virtualnet.RunSubtest(t, name, func(t *testing.T) {
 			f, request := newFixture(t), newRequest("order", test.amount)
-			f.GoingFee.Store(test.goingFee)
+			f.SuggestedFee.Store(test.suggestedFee)
 			sender := f.openSender(client.SenderOptions{MaxFee: test.maxFee})
 			request.Fee = test.requestFee
 			for range 2 { // A retry is the same payment whatever the going fee is by then.
@@ -31,7 +31,7 @@ func TestRequestWithoutAFeePaysTheGoingFeeWithinItsLimits(t *testing.T) {
 				if f.requireSuccess(err); payment.Transfer.Fee != test.expected {
 					t.Errorf("fee is %d, expected %d", payment.Transfer.Fee, test.expected)
 				}
-				f.GoingFee.Store(0)
+				f.SuggestedFee.Store(0)
 			}
 			f.requireReceived(test.amount)
 		})
@@ -41,7 +41,7 @@ func TestRequestWithoutAFeePaysTheGoingFeeWithinItsLimits(t *testing.T) {
 func TestExactFeeIgnoresTheGoingFee(t *testing.T) {
 	virtualnet.Run(t, func(t *testing.T) {
 		f, request := newFixture(t), newRequest("order", 5)
-		f.GoingFee.Store(7)
+		f.SuggestedFee.Store(7)
 		request.IsFeeExact = true
 		payment, err := f.openSender(client.SenderOptions{}).Send(f.ctx, request)
 		if f.requireSuccess(err); payment.Transfer.Fee != 0 {

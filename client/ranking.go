@@ -44,8 +44,8 @@ type endpointSet struct {
 	seed maphash.Seed
 	// failureTimes maps an Endpoint.base to the time of its latest failure.
 	failureTimes sync.Map
-	// goingFee is the unverified hint of the producer that answered last.
-	goingFee atomic.Uint64
+	// suggestedFee is the unverified hint of the producer that answered last.
+	suggestedFee atomic.Uint64
 }
 
 // roleDiscovery is the state of discoverRoles.
@@ -121,7 +121,7 @@ func (s *endpointSet) discoverRoles(ctx context.Context, extraDelay, maxDelay ti
 
 func (s *endpointSet) bindEndpoint(index int) *Endpoint {
 	bound := *s.endpoints[index]
-	bound.httpClient, bound.goingFee = s.httpClient, &s.goingFee
+	bound.httpClient, bound.suggestedFee = s.httpClient, &s.suggestedFee
 	return &bound
 }
 

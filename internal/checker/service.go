@@ -58,7 +58,7 @@ func (h *Host) describeMissingVotes() string {
 	}
 	if !slices.ContainsFunc(e.Producers, e.IsReachable) {
 		reason += ", and no producer is reachable"
-	} else if h.voter.IsOutpaced() {
+	} else if h.voter.IsVerificationLagging() {
 		reason += ", and blocks become final before this host has received and verified its buckets"
 	}
 	return reason

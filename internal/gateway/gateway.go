@@ -80,9 +80,9 @@ type Gateway struct {
 	executor   executor
 	lists      *liststore.Store
 
-	isCommitting bool
-	goingFee     atomic.Uint64
-	goingFeeHops atomic.Int32
+	isCommitting     bool
+	suggestedFee     atomic.Uint64
+	suggestedFeeHops atomic.Int32
 	// lagReason tells why the gateway does not follow the chain, or is empty.
 	lagReason atomic.Pointer[string]
 	// nextPoll and releaseDeadline are uptimes.
@@ -175,7 +175,7 @@ func (g *Gateway) tick() {
 		peers := append(wire.SamplePeers(g.node.Network.IsConnected, g.node.Random, g.syncer.Sources, 1), g.node.SampleHosts(1)...)
 		g.node.Network.Send(&wire.FinalRequest{}, peers...)
 		g.node.Network.Send(&wire.GossipNotice{}, peers...)
-		g.updateGoingFee()
+		g.updateSuggestedFee()
 		g.requestNamedLists()
 	} else if g.syncer.IsRebuilding() {
 		g.node.Network.Send(&wire.FinalRequest{}, g.node.SampleHosts(1)...)

@@ -200,12 +200,12 @@ func TestGoingFeeFollowsTheHintsNearestToAProducer(t *testing.T) {
 	}
 	echo := newStatus(api.RoleGateway, 1, 3)
 	for expectedHops, nearest := range map[int]*api.Status{1: newStatus(api.RoleProducer, 8, 0), 2: newStatus(api.RoleGateway, 8, 1)} {
-		if fee, hops := selectGoingFee(maps.All(map[wire.Peer]*api.Status{0: echo, 1: echo, 2: nearest})); fee != 8 || hops != expectedHops {
+		if fee, hops := selectSuggestedFee(maps.All(map[wire.Peer]*api.Status{0: echo, 1: echo, 2: nearest})); fee != 8 || hops != expectedHops {
 			t.Errorf("the fee is %d after %d hops, expected 8 after %d", fee, hops, expectedHops)
 		}
 	}
-	if _, hops := selectGoingFee(maps.All(map[wire.Peer]*api.Status{0: newStatus(api.RoleGateway, 8, maxGoingFeeHops)})); hops <= maxGoingFeeHops {
-		t.Errorf("a hint that only circulates has %d hops, expected over %d", hops, maxGoingFeeHops)
+	if _, hops := selectSuggestedFee(maps.All(map[wire.Peer]*api.Status{0: newStatus(api.RoleGateway, 8, maxSuggestedFeeHops)})); hops <= maxSuggestedFeeHops {
+		t.Errorf("a hint that only circulates has %d hops, expected over %d", hops, maxSuggestedFeeHops)
 	}
 }
 

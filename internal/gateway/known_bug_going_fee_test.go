@@ -16,7 +16,7 @@ func TestKnownBugFalseHopCountDecidesTheGoingFee(t *testing.T) {
 		return &api.Status{Role: api.RoleGateway, Ready: true, GoingFee: &fee, GoingFeeHops: hopCount}
 	}
 	var violation error
-	if fee, _ := selectGoingFee(maps.All(map[wire.Peer]*api.Status{0: newStatus(5, 2), 1: newStatus(5, 2), 2: newStatus(1000, 1)})); fee != 5 {
+	if fee, _ := selectSuggestedFee(maps.All(map[wire.Peer]*api.Status{0: newStatus(5, 2), 1: newStatus(5, 2), 2: newStatus(1000, 1)})); fee != 5 {
 		violation = fmt.Errorf("the going fee is %d, expected the 5 of the honest majority", fee)
 	}
 	knownbug.ExpectFailure(t, violation)

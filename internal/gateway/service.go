@@ -15,8 +15,8 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// maxGoingFeeHops ends a going fee that only circulates among gateways.
-const maxGoingFeeHops = 16
+// maxSuggestedFeeHops ends a going fee that only circulates among gateways.
+const maxSuggestedFeeHops = 16
 
 var errStalled = api.NewError(api.CodeNotReady, "finality is stalled")
 
@@ -63,7 +63,7 @@ func (g *Gateway) checkAdmission() error {
 func (g *Gateway) GetStatus() api.Status {
 	status := g.health.GetStatus(&g.Ledger.Store.GetHead().Header)
 	status.Name, status.Role, status.FirstNumber = g.options.Settings.Name, api.RoleGateway, g.Ledger.Store.GetFirstNumber(status.FinalNumber)
-	status.GoingFeeHops = cmp.Or(int(g.goingFeeHops.Load()), maxGoingFeeHops+1)
+	status.GoingFeeHops = cmp.Or(int(g.suggestedFeeHops.Load()), maxSuggestedFeeHops+1)
 	// Serving reads is all that a gateway does.
 	if stale, isStale := errors.AsType[*service.StaleError](g.CheckCurrent()); isStale {
 		status.Ready, status.Detail = false, health.JoinReasons(status.Detail, stale.Refusal.Message)
@@ -74,28 +74,28 @@ func (g *Gateway) GetStatus() api.Status {
 // GetParticipation implements service.Node.
 func (g *Gateway) GetParticipation() api.Participation { return g.observer.GetParticipation() }
 
-// GetGoingFee implements service.Producer.
-func (g *Gateway) GetGoingFee() uint64 {
-	return max(g.goingFee.Load(), g.node.GetSafeMinFee())
+// GetSuggestedFee implements service.Producer.
+func (g *Gateway) GetSuggestedFee() uint64 {
+	return max(g.suggestedFee.Load(), g.node.GetSafeMinFee())
 }
 
-func (g *Gateway) updateGoingFee() {
-	fee, hopCount := selectGoingFee(g.options.Upstreams.ListStatuses)
-	if g.goingFeeHops.Store(int32(hopCount)); hopCount <= maxGoingFeeHops {
-		g.goingFee.Store(fee)
+func (g *Gateway) updateSuggestedFee() {
+	fee, hopCount := selectSuggestedFee(g.options.Upstreams.ListStatuses)
+	if g.suggestedFeeHops.Store(int32(hopCount)); hopCount <= maxSuggestedFeeHops {
+		g.suggestedFee.Store(fee)
 	}
 }
 
-// selectGoingFee returns the lower median of the hints that are nearest to a producer, and their distance from it.
-// The others may be copies of this gateway's own hint. Without a hint, hopCount exceeds maxGoingFeeHops.
-func selectGoingFee(statuses iter.Seq2[wire.Peer, *api.Status]) (fee uint64, hopCount int) {
-	var feesByHops [maxGoingFeeHops][]uint64
+// selectSuggestedFee returns the lower median of the hints that are nearest to a producer, and their distance from it.
+// The others may be copies of this gateway's own hint. Without a hint, hopCount exceeds maxSuggestedFeeHops.
+func selectSuggestedFee(statuses iter.Seq2[wire.Peer, *api.Status]) (fee uint64, hopCount int) {
+	var feesByHops [maxSuggestedFeeHops][]uint64
 	for _, status := range statuses {
 		hops := 0
 		if status.Role == api.RoleGateway {
 			hops = max(1, status.GoingFeeHops)
 		}
-		if status.GoingFee != nil && status.Ready && hops < maxGoingFeeHops {
+		if status.GoingFee != nil && status.Ready && hops < maxSuggestedFeeHops {
 			feesByHops[hops] = append(feesByHops[hops], *status.GoingFee)
 		}
 	}
@@ -104,7 +104,7 @@ func selectGoingFee(statuses iter.Seq2[wire.Peer, *api.Status]) (fee uint64, hop
 			return fees[(len(fees)-1)/2], hops + 1
 		}
 	}
-	return 0, maxGoingFeeHops + 1
+	return 0, maxSuggestedFeeHops + 1
 }
 
 // SubmitTransfers implements service.Producer. Forwarder.ForwardTransfers must follow.

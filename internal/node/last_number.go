@@ -51,7 +51,7 @@ func (m *Member) SaveLastNumber(lastNumber uint64) error {
 
 // SignStopStatement durably ends the signing of a stopped host after number, and returns its statement and its latest
 // final number. With nil, number is the lowest true one.
-func (m *Member) SignStopStatement(directory *storage.Directory, number *uint64) (_ *succession.Statement, finalNumber uint64, _ error) {
+func (m *Member) SignStopStatement(directory *storage.Directory, number *uint64) (_ *succession.StopStatement, finalNumber uint64, _ error) {
 	stored, err := ReadHostFinality(directory, m.Chain)
 	if err != nil {
 		return nil, 0, err

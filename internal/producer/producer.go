@@ -296,8 +296,8 @@ func (p *Producer) tick() {
 	p.publishStatus()
 }
 
-// GetGoingFee implements service.Producer.
-func (p *Producer) GetGoingFee() uint64 { return p.admission.GetGoingFee() }
+// GetSuggestedFee implements service.Producer.
+func (p *Producer) GetSuggestedFee() uint64 { return p.admission.GetSuggestedFee() }
 
 // Flush forwards the transfers that were accepted last. It is safe to call after the loop has stopped.
 func (p *Producer) Flush() { p.admission.ForwardTransfers() }

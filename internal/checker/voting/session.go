@@ -13,7 +13,7 @@ import (
 
 // session is the host's work on one block. Its times are monotonic.
 type session struct {
-	*shared
+	*componentState
 	block    *blocks.Block
 	verifier *verification.Verifier
 	openTime time.Duration

@@ -59,7 +59,7 @@ type Options struct {
 
 // Voter implements blocks.Worker. Its methods run on the loop.
 type Voter struct {
-	*shared
+	*componentState
 	// earlyBackups holds each producer's latest request for a header that has no session.
 	earlyBackups map[wire.Peer]*earlyBackup
 	finalNumber  uint64
@@ -73,8 +73,8 @@ type earlyBackup struct {
 	arrivalTime, nextPullTime time.Duration
 }
 
-// shared is the state that all sessions use.
-type shared struct {
+// componentState is the state that all sessions use.
+type componentState struct {
 	Options
 	// sessions holds one session for each open block, in order of arrival.
 	sessions []*session
@@ -88,7 +88,7 @@ type shared struct {
 
 // New returns the voter of a host whose latest final number is finalNumber.
 func New(options Options, finalNumber uint64) *Voter {
-	v := &Voter{earlyBackups: map[wire.Peer]*earlyBackup{}, finalNumber: finalNumber, shared: &shared{
+	v := &Voter{earlyBackups: map[wire.Peer]*earlyBackup{}, finalNumber: finalNumber, componentState: &componentState{
 		Options:     options,
 		sentVotes:   options.NewCounter("votes", "Votes signed and sent, backup votes included."),
 		backupVotes: options.NewCounter("backup_votes", "Votes signed for backup committees."),
@@ -105,7 +105,7 @@ func New(options Options, finalNumber uint64) *Voter {
 }
 
 // resetBudgets sizes the budgets for the interval and the bucket count of epoch.
-func (s *shared) resetBudgets(epoch *membership.Epoch) {
+func (s *componentState) resetBudgets(epoch *membership.Epoch) {
 	newBudget := func(countPerRefill int) *budget.Budget {
 		return s.NewBudget(float64(countPerRefill)/min(epoch.BlockInterval(), time.Second).Seconds(), burstRefillCount*countPerRefill)
 	}
@@ -126,7 +126,7 @@ func (v *Voter) OpenBlock(block *blocks.Block) {
 	if block.Epoch.Index > v.budgetEpochIndex {
 		v.resetBudgets(block.Epoch)
 	}
-	s := &session{shared: v.shared, block: block, openTime: v.Loop.Elapsed(), requests: make([][]*ballot, len(block.Epoch.Producers))}
+	s := &session{componentState: v.componentState, block: block, openTime: v.Loop.Elapsed(), requests: make([][]*ballot, len(block.Epoch.Producers))}
 	s.verifier = verification.NewVerifier(&v.Verification, block.Epoch, &block.Sealed.Header, block.Committees, s)
 	v.sessions = append(v.sessions, s)
 }
@@ -221,8 +221,8 @@ func (v *Voter) HandleFinal(finalNumber uint64) {
 	}
 }
 
-// IsOutpaced reports whether the latest closed block was decided before the host had verified its buckets.
-func (v *Voter) IsOutpaced() bool { return v.isVerificationLagging }
+// IsVerificationLagging reports whether the latest closed block was decided before the host had verified its buckets.
+func (v *Voter) IsVerificationLagging() bool { return v.isVerificationLagging }
 
 // GetVotedNumber returns the highest number on which this process has sent a vote, or 0.
 func (v *Voter) GetVotedNumber() uint64 { return v.votedNumber }

@@ -23,7 +23,7 @@ func (h *heldFee) observeFee(suggestedFee uint64, now time.Duration) {
 	}
 }
 
-// GetGoingFee returns the lowest fee that is ahead of the recent congestion. It is safe for concurrent use.
-func (c *Controller) GetGoingFee() uint64 {
+// GetSuggestedFee returns the lowest fee that is ahead of the recent congestion. It is safe for concurrent use.
+func (c *Controller) GetSuggestedFee() uint64 {
 	return max(c.GetSafeMinFee(), c.Pool.GetSuggestedFee(), c.heldFee.fee.Load())
 }

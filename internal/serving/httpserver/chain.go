@@ -15,7 +15,7 @@ import (
 func (s *Server) getStatus(http.ResponseWriter, *http.Request) (response, error) {
 	status := s.options.Node.GetStatus()
 	if s.producer != nil {
-		status.GoingFee = new(s.producer.GetGoingFee())
+		status.GoingFee = new(s.producer.GetSuggestedFee())
 	}
 	if !status.Ready {
 		var err error

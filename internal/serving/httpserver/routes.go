@@ -163,7 +163,7 @@ func (s *Server) callHandler(route *route, writer http.ResponseWriter, request *
 		}
 	}()
 	if s.producer != nil {
-		writer.Header().Set(api.GoingFeeHeader, strconv.FormatUint(s.producer.GetGoingFee(), 10))
+		writer.Header().Set(api.GoingFeeHeader, strconv.FormatUint(s.producer.GetSuggestedFee(), 10))
 	}
 	if route.role == api.RoleProducer && s.producer == nil || route.role == api.RoleChecker && s.checker == nil {
 		return response{}, api.NewError(api.CodeWrongRole, "only a %s serves %s", roleNames[route.role], route.pattern)

@@ -73,8 +73,8 @@ type Producer interface {
 	// SubmitTransfers returns each transfer's ID, and nil if it is pending or already final.
 	// It verifies signatures on the calling goroutine, after the cheap checks.
 	SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error)
-	// GetGoingFee returns the lowest fee that is ahead of any congestion. It is at least min_fee.
-	GetGoingFee() uint64
+	// GetSuggestedFee returns the lowest fee that is ahead of any congestion. It is at least min_fee.
+	GetSuggestedFee() uint64
 	// WatchTransactions collects the results of ids, which must not be empty, from the blocks that become final
 	// after the call. It ignores skipped results unless acceptsSkipped is set. The caller must stop the watch.
 	WatchTransactions(ids []protocol.Hash, acceptsSkipped bool) Watch

@@ -26,8 +26,8 @@ const FinalityMS = 7
 type Network struct {
 	*testchain.Network
 	Producers, Hosts []*Server
-	// GoingFee is the hint that producers state.
-	GoingFee atomic.Uint64
+	// SuggestedFee is the hint that producers state.
+	SuggestedFee atomic.Uint64
 	// node holds the final blocks, which all servers share.
 	node *servicetest.Node
 

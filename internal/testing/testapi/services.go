@@ -24,7 +24,7 @@ func (s producerService) GetTransaction(id protocol.Hash) (service.Transaction, 
 	return result, err
 }
 
-func (s producerService) GetGoingFee() uint64 { return s.network.GoingFee.Load() }
+func (s producerService) GetSuggestedFee() uint64 { return s.network.SuggestedFee.Load() }
 
 func (s producerService) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
 	n := s.network

@@ -85,12 +85,12 @@ func TestOnlyDescendantsOfTheInvalidBlockMayBeReverted(t *testing.T) {
 func TestEditedStatementIsRefused(t *testing.T) {
 	network := testchain.New(testchain.NewOptions())
 	chain, latest := network.Chain, network.BuildBlock(network.GenesisBlock).Certificate
-	for name, edit := range map[string]func(*Statement){
-		"unchanged":   func(*Statement) {},
-		"last number": func(s *Statement) { s.LastNumber-- },
-		"certificate": func(s *Statement) { s.Certificate = protocol.Encode(chain.GenesisCertificate()) },
-		"host":        func(s *Statement) { s.HostName = chain.GetGenesisEpoch().Hosts[1].Name },
-		"chain":       func(s *Statement) { s.ChainID[0]++ },
+	for name, edit := range map[string]func(*StopStatement){
+		"unchanged":   func(*StopStatement) {},
+		"last number": func(s *StopStatement) { s.LastNumber-- },
+		"certificate": func(s *StopStatement) { s.Certificate = protocol.Encode(chain.GenesisCertificate()) },
+		"host":        func(s *StopStatement) { s.HostName = chain.GetGenesisEpoch().Hosts[1].Name },
+		"chain":       func(s *StopStatement) { s.ChainID[0]++ },
 	} {
 		statement, directory := SignStatement(chain, 0, network.PoolKeys, 2, latest), t.TempDir()
 		edit(statement)

@@ -16,13 +16,13 @@ import (
 
 const (
 	statementFormat = "bucketchain/stop-statement/v2"
-	// statementFormat1 has no Statement.RecentHeaders.
+	// statementFormat1 has no StopStatement.RecentHeaders.
 	statementFormat1 = "bucketchain/stop-statement/v1"
 	statementSuffix  = ".stop.json"
 )
 
-// Statement is a host's signed promise that it has voted on no number above LastNumber, and never will.
-type Statement struct {
+// StopStatement is a host's signed promise that it has voted on no number above LastNumber, and never will.
+type StopStatement struct {
 	Format     string        `json:"format"`
 	ChainID    protocol.Hash `json:"chain_id"`
 	HostName   string        `json:"host"`
@@ -34,7 +34,7 @@ type Statement struct {
 	RecentHeaders [][]byte `json:"recent_headers,omitempty"`
 }
 
-// VerifiedStatement is the content of a valid Statement.
+// VerifiedStatement is the content of a valid StopStatement.
 type VerifiedStatement struct {
 	// Host has no checkers if it is not in the pool of LastNumber plus 1. Only Certificate and Final are then verified.
 	Host       *protocol.Host
@@ -51,10 +51,10 @@ type VerifiedStatement struct {
 
 // SignStatement signs with all checkers of host. It and keys have the indexes of the epoch of lastNumber plus 1.
 // The caller has made lastNumber durable in the signing record.
-func SignStatement(chain *protocol.Chain, host int, keys protocol.CheckerKeys, lastNumber uint64, latest *protocol.Certificate, recentHeaders ...*protocol.Header) *Statement {
+func SignStatement(chain *protocol.Chain, host int, keys protocol.CheckerKeys, lastNumber uint64, latest *protocol.Certificate, recentHeaders ...*protocol.Header) *StopStatement {
 	epoch := chain.GetEpoch(lastNumber + 1)
 	group := buildSignerGroup(chain, epoch, host, lastNumber, &latest.Header)
-	return &Statement{statementFormat, chain.ID, epoch.Hosts[host].Name, lastNumber, protocol.Encode(latest), keys.Sign(group.Message, group.Checkers), encodeHeaders(recentHeaders)}
+	return &StopStatement{statementFormat, chain.ID, epoch.Hosts[host].Name, lastNumber, protocol.Encode(latest), keys.Sign(group.Message, group.Checkers), encodeHeaders(recentHeaders)}
 }
 
 // buildSignerGroup uses the chain's latest version, because blocks follow the statements of a migration.
@@ -63,7 +63,7 @@ func buildSignerGroup(chain *protocol.Chain, epoch *protocol.Epoch, host int, la
 }
 
 // Save writes NAME.stop.json in directory, and returns its path.
-func (s *Statement) Save(directory string) (string, error) {
+func (s *StopStatement) Save(directory string) (string, error) {
 	path := filepath.Join(directory, s.HostName+statementSuffix)
 	if err := durablefile.CreateDirectory(directory, 0o755); err != nil {
 		return "", err
@@ -87,7 +87,7 @@ func LoadStatements(directory string, chain *protocol.Chain) ([]*VerifiedStateme
 }
 
 func loadStatement(path string, chain *protocol.Chain) (*VerifiedStatement, error) {
-	var statement Statement
+	var statement StopStatement
 	if err := durablefile.ReadJSON(path, statementFormat, &statement, statementFormat1); err != nil {
 		return nil, err
 	}

@@ -158,8 +158,8 @@ func (n *Node) WatchChanges() <-chan struct{} {
 	return n.changed
 }
 
-// GetGoingFee implements service.Producer.
-func (p Producer) GetGoingFee() uint64 { return p.network.Chain.GetGenesisEpoch().MinFee }
+// GetSuggestedFee implements service.Producer.
+func (p Producer) GetSuggestedFee() uint64 { return p.network.Chain.GetGenesisEpoch().MinFee }
 
 // SubmitTransfers implements service.Producer. It makes only the stateless checks.
 func (p Producer) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.Hash, []error) {
