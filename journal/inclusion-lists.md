@@ -215,3 +215,7 @@ Authors act in round-robin order: about 16 a second if over L / 2 of their trans
 The last two rates fall to 2 while they know 2 and 1 uncertified proposals, respectively. In version 1 it is always 16.
 
 For the alarm about a missed deadline, a host that lacks the certificates of those numbers asks its peers for them, for up to 16 s after it has learned that the deadline is final.
+
+## When the hold applies
+
+A host holds its votes for 30 s plus 4 block intervals after it sees a demand, a forward or a proposal. A host with an unlisted transfer broadcasts a demand after 2 s without a certified list.

@@ -124,3 +124,8 @@ f is the count of producers that may be faulty.
 | Nominee of a turn | The first producer from the owner on that at most 2f report as late. A voter accepts it if over f report each one before it |
 | Nominee of another height | The producer with the shortest reported delay, without the f longest reports, among those whose index equals the term modulo f + 1 |
 | A failed round | Its leader is nominated only for turns until it has proposed again. After round 0, so is its nominator |
+
+## The leader of a round
+
+Producer `term mod producer_count` owns a term, whose first height is the owner's **turn**. Round r > 0 has the leader `(owner + r) mod producer_count`.
+Round 0 has the producer that the previous height's leader **nominated** with its proposal, or else the owner. Producers that disagree on a leader lose a round.
