@@ -76,3 +76,8 @@ A block of 80 MB would have ended the fourth feed, and refused receipts meanwhil
 | One hash of a host's payload in place of three | Not built. Each takes 0.5 of 12 µs, hosts were 60% idle, and the verifier's own check is a safety rule |
 
 The loss at 120,000/s with 100 ms blocks is still unexplained. The repeated lookups are a candidate for its depth, but the better commit had them too.
+
+## Single requests and batches
+
+A request costs more than a signature check, so a busy client should batch. Four verification workers accept 31,000 to 38,000 transfers/s in single requests, and 161,000 in requests of 50
+(`go test ./internal/serving/httpserver -run xxx -bench Submit -cpu 16` on a shared 32-core machine, without a mempool).
