@@ -103,7 +103,13 @@ which took about one core of a loaded gateway, with a 2 ms round trip and a 60,0
 Each run lasted 30 s and verified every answer. Every payment opened a TLS connection with a full handshake, and went to a subscribed
 phone. Reads were balances on open TLS connections. The batched runs went straight to the producers, without TLS.
 
-`docs/gateways.md` has the commands.
+Each of N generators ran:
+
+```text
+GOGC=1500 bucketchain bench --genesis FILE --endpoints URL,... --phones --connected C --rate R --duration 30s \
+  --sender-skew 0 --recipient-skew 0 --partitions N --partition I --start-at T --samples FILE
+go run ./experiments/gateway-reads -genesis FILE -endpoints GATEWAY_URL,... -kind balance -rate READS -start-at T
+```
 
 **The target of 1,000,000 connections was not measured.** The machines allowed a process 20,000 open files, so each gateway held about 14,400 and not 100,000.
 That also lowers the load: a phone repeats its poll every 25 s.

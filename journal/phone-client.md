@@ -91,3 +91,32 @@ opening a bucket.
 The explorer's browser test timed out once on a busy machine, waiting for a bucket's transaction after it had looked up a block by number.
 By reading the code, not by reproducing it: the bucket grid kept following new blocks until the look-up answered, so the click could select
 the next block. A block look-up now stops following at once. The test is unchanged.
+
+## The benchmark in full
+
+20,000 checkers, 100 buckets and 5,000 transactions a block, on a 32-vCPU AMD EPYC virtual machine that other work kept saturated.
+Each figure comes from a new process, and ranges cover three runs. Node.js 20 reports the CPU time of all threads, and Hermes 0.12 the wall time.
+
+```sh
+GOMAXPROCS=2 npm --prefix sdk/typescript run benchmark -- --bls native --jitless
+```
+
+`--bls` also takes `blst`, `wasm` or `noble`. `--jitless` turns off the compiler, which Hermes lacks too, and `--hermes PATH` runs Hermes. Verification blocks the JavaScript thread.
+
+| Operation, in ms | Native verifier, `--jitless` | Native verifier | blst | mcl | noble | noble in Hermes |
+|---|---|---|---|---|---|---|
+| First start, without the download | 359 to 545 | 110 to 128 | 160 to 217 | 331 to 384 | 509 to 554 | 4,200 to 5,200 |
+| Start from the cache | 65 to 86 | 72 to 87 | 88 to 105 | 66 to 103 | 88 to 101 | 1,200 to 1,600 |
+| Verify a receipt with its certificate, median | 15 to 21 | 6 to 9 | 10 to 11 | 33 to 39 | 102 to 118 | 1,600 to 1,700 |
+| The first one in a process | 29 to 33 | 41 to 49 | 68 to 96 | 115 to 124 | 310 to 328 | 2,400 to 2,900 |
+| With 30% of stake silent, median | 25 to 30 | 17 to 18 | 41 to 44 | 91 to 115 | 183 to 235 | 3,800 to 4,100 |
+| The first one in a process | 36 to 43 | 46 to 61 | 157 to 165 | 324 to 362 | 590 to 612 | 5,400 to 5,700 |
+
+These chains have no epochs. With 30 stored epochs, the first column's start from the cache takes 87 to 115 ms, and with 365 about 500 ms.
+
+| Download | Target | Bytes |
+|---|---|---|
+| Genesis, once | 2 MB | 1,921,490 |
+| 30 missed epochs, each replacing 1% of the checkers, and a payment | 1 MB | 966,139 from the tests' mock server, with no stake silent |
+| Receipt | 6 KB | 3,614 |
+| Receipt with 30% of stake silent | 6 KB | up to 4,471. Its JSON response has 5,724 to 6,072 with a 16-byte memo |

@@ -57,3 +57,11 @@ proofs at both ends, so **no client can tell them apart under the current state 
 | **A third field in the leaf, hashed only if it is not zero** | Yes | The leaf's layout in 43 Go files, snapshots, multiproofs, checkpoints, and the TypeScript, audit and release-check tries |
 
 The last is the right fix, and is not built. It must precede the release of version 3. Until then, a sponsor's account should receive only its own top-ups.
+
+## The cost of a sponsor
+
+| Three runs on a devnet with blocks of 1 s, on a busy 32-core Xeon | Own fee | Sponsored |
+|---|---|---|
+| `send-batch` of 5,000 rows | 2.1 to 2.2 s | 1.9 to 2.8 s |
+| TypeScript `sendBatch` of 1,000 | 3.8 to 4.0 s | 6.0 to 7.1 s |
+| Single requests a second to the service, from 32 Go callers | | 3,300 to 4,100 |
