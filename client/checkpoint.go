@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 // maxCheckpointCount bounds the stored checkpoints of one account.
@@ -20,19 +21,23 @@ type Checkpoint struct {
 	TimestampMS uint64           `json:"timestamp_ms"`
 	Balance     uint64           `json:"balance,string"`
 	Nonce       uint64           `json:"nonce,string"`
+	// SponsoredCount is 0 unless the account has sponsored a transfer.
+	SponsoredCount uint64 `json:"sponsored_count,string,omitzero"`
 }
 
 // GetCheckpoint returns the checkpoint of a result of Client.GetAccount.
 func (a *Account) GetCheckpoint() Checkpoint {
 	header := &a.Certificate.Header
-	return Checkpoint{header.ChainID, a.Address, header.Number, header.TimestampMS, a.Balance, a.Nonce}
+	return Checkpoint{header.ChainID, a.Address, header.Number, header.TimestampMS, a.Balance, a.Nonce, a.SponsoredCount}
 }
 
-func (c Checkpoint) hasStateOf(other Checkpoint) bool {
-	return c.Balance == other.Balance && c.Nonce == other.Nonce
+func (c Checkpoint) getState() trie.Account {
+	return trie.Account{Balance: c.Balance, Nonce: c.Nonce, SponsoredCount: c.SponsoredCount}
 }
 
-// isEmpty reports that the account has never received or sent money.
+func (c Checkpoint) hasStateOf(other Checkpoint) bool { return c.getState() == other.getState() }
+
+// isEmpty reports that the account has never received money, or sent or sponsored a transfer.
 func (c Checkpoint) isEmpty() bool { return c.hasStateOf(Checkpoint{}) }
 
 // rebaseCheckpoint moves a predecessor's checkpoint to the genesis. Any transfer in between then fails the replay.

@@ -49,5 +49,5 @@ func (c *Client) requestGenesisCheckpoint(ctx context.Context, address protocol.
 				retries.sleep(ctx, err)
 			}
 		})
-	return Checkpoint{ChainID: c.chain.ID, Address: address, TimestampMS: c.readGenesisTimestampMS(), Balance: slot.Balance, Nonce: slot.Nonce}, err
+	return Checkpoint{ChainID: c.chain.ID, Address: address, TimestampMS: c.readGenesisTimestampMS(), Balance: slot.Balance, Nonce: slot.Nonce, SponsoredCount: slot.SponsoredCount}, err
 }

@@ -204,7 +204,7 @@ func (v *version1Store) verifyPayment(record *paymentRecord) (*Payment, error) {
 			return nil, err
 		}
 		slot, err := chain.VerifyAccountProof(&account.Certificate.Header, &account.Proof)
-		account.Exists, account.Balance, account.Nonce = slot.Exists, slot.Balance, slot.Nonce
+		account.setState(slot)
 		isProved = err == nil && chain.VerifyCertificate(account.Certificate) == nil
 	}
 	if !isProved {

@@ -47,25 +47,26 @@ type paymentRecord struct {
 }
 
 type accountRecord struct {
-	Exists      bool   `json:"exists"`
-	Balance     uint64 `json:"balance,string"`
-	Nonce       uint64 `json:"nonce,string"`
-	Certificate []byte `json:"certificate"`
-	Proof       []byte `json:"proof"`
+	Exists         bool   `json:"exists"`
+	Balance        uint64 `json:"balance,string"`
+	Nonce          uint64 `json:"nonce,string"`
+	SponsoredCount uint64 `json:"sponsored_count,string,omitzero"`
+	Certificate    []byte `json:"certificate"`
+	Proof          []byte `json:"proof"`
 }
 
 func encodeAccount(account *Account) *accountRecord {
 	if account == nil {
 		return nil
 	}
-	return &accountRecord{account.Exists, account.Balance, account.Nonce, protocol.Encode(account.Certificate), protocol.Encode(&account.Proof)}
+	return &accountRecord{account.Exists, account.Balance, account.Nonce, account.SponsoredCount, protocol.Encode(account.Certificate), protocol.Encode(&account.Proof)}
 }
 
 func decodeAccount(record *accountRecord) (*Account, error) {
 	if record == nil {
 		return nil, nil
 	}
-	account := &Account{Exists: record.Exists, Balance: record.Balance, Nonce: record.Nonce, Certificate: &protocol.Certificate{}}
+	account := &Account{Exists: record.Exists, Balance: record.Balance, Nonce: record.Nonce, SponsoredCount: record.SponsoredCount, Certificate: &protocol.Certificate{}}
 	err := errors.Join(protocol.Decode(record.Certificate, account.Certificate), protocol.Decode(record.Proof, &account.Proof))
 	account.Address = account.Proof.Address
 	return account, err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 // IsWrongAnswer reports whether err shows that an endpoint sent something that no honest node sends.
@@ -34,6 +35,8 @@ type Account struct {
 	Balance uint64
 	// Nonce is the nonce of the account's next transfer.
 	Nonce uint64
+	// SponsoredCount is the count of transfers that the account has sponsored.
+	SponsoredCount uint64
 	// Certificate is shared and immutable.
 	Certificate *protocol.Certificate
 	Proof       protocol.AccountProof
@@ -66,8 +69,13 @@ func (v *Verifier) VerifyAccount(address protocol.Address, answer *api.Account) 
 	if err != nil {
 		return nil, err
 	}
-	account.Certificate, account.Exists, account.Balance, account.Nonce = certificate, slot.Exists, slot.Balance, slot.Nonce
+	account.Certificate = certificate
+	account.setState(slot)
 	return account, nil
+}
+
+func (a *Account) setState(slot trie.Slot) {
+	a.Exists, a.Balance, a.Nonce, a.SponsoredCount = slot.Exists, slot.Balance, slot.Nonce, slot.SponsoredCount
 }
 
 // VerifyReceipt checks an encoded protocol.Receipt. The caller must check that it is of the expected transfer.

@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
+	"github.com/sitarapay/bucketchain/protocol/trie"
 )
 
 // ErrUnexplainedBalance is wrapped by the error for verified transfers that do not lead from a checkpoint to the proved
-// balance and nonce: the endpoint has pruned or omitted some, or no endpoint proves the account's state at the genesis.
+// state: the endpoint has pruned or omitted some, or no endpoint proves the account's state at the genesis.
 var ErrUnexplainedBalance = errors.New("the transfers do not explain the account")
 
 // ErrRangeOnPredecessor is wrapped by the error for a range that starts before a successor genesis, whose chain proves no earlier transfer.
@@ -53,11 +54,14 @@ func (s *Statement) ListIncoming() []StatementEntry {
 	return slices.DeleteFunc(slices.Clone(s.Entries), func(entry StatementEntry) bool { return entry.Credit <= entry.Debit })
 }
 
-// replayReceipts applies an account's distinct receipts, newest first, to start. The nonces enumerate the outgoing
-// transfers and every amount is at least 1, so an omitted transfer leaves a difference from end.
+// replayReceipts applies an account's distinct receipts, newest first, to start. The nonces enumerate the outgoing transfers,
+// the sponsored ones are counted, and every amount is at least 1, so an omitted transfer leaves a difference from end.
 func replayReceipts(start, end Checkpoint, receipts []*Receipt) (*Statement, error) {
 	statement, err := applyReceipts(start, end, receipts)
-	if err == nil && !statement.End.hasStateOf(end) {
+	if err == nil && statement.End.SponsoredCount != end.SponsoredCount {
+		return nil, fmt.Errorf("%w: those after number %d give a count of %d sponsored transfers, expected %d",
+			ErrUnexplainedBalance, start.Number, statement.End.SponsoredCount, end.SponsoredCount)
+	} else if err == nil && !statement.End.hasStateOf(end) {
 		return nil, fmt.Errorf("%w: those after number %d give balance %d and nonce %d, expected %d and %d",
 			ErrUnexplainedBalance, start.Number, statement.End.Balance, statement.End.Nonce, end.Balance, end.Nonce)
 	}
@@ -73,10 +77,10 @@ func getPaidFee(proof *protocol.TransactionProof) (_ uint64, isExact bool) {
 	return proof.Transfer.Fee, proof.Result == protocol.ResultExecuted
 }
 
-// applyReceipts returns the statement of receipts, newest first, whose End is end with the resulting balance and nonce.
+// applyReceipts returns the statement of receipts, newest first, whose End is end with the resulting state.
 func applyReceipts(start, end Checkpoint, receipts []*Receipt) (*Statement, error) {
 	statement := &Statement{Start: start, End: end, OpeningBalance: start.Balance, IsComplete: true}
-	balance, nonce := start.Balance, start.Nonce
+	balance, nonce, sponsoredCount := start.Balance, start.Nonce, start.SponsoredCount
 	for _, receipt := range slices.Backward(receipts) {
 		entry, transfer, amount := StatementEntry{Receipt: receipt}, &receipt.Proof.Transfer, uint64(0)
 		switch number := receipt.Certificate.Header.Number; {
@@ -90,6 +94,10 @@ func applyReceipts(start, end Checkpoint, receipts []*Receipt) (*Statement, erro
 		isSender, isPayer := transfer.Sender.Address() == start.Address, transfer.GetPayer().Address() == start.Address
 		if isSender {
 			entry.Debit = amount
+		} else if isPayer && (trie.Account{Balance: balance, Nonce: nonce, SponsoredCount: sponsoredCount}).CountsSponsorship(transfer.Fee) {
+			sponsoredCount++
+		} else if isPayer && transfer.Recipient != start.Address && receipt.Proof.Result == protocol.ResultFailed && receipt.Proof.PaidFee == 0 {
+			continue // No proof shows a transfer whose sponsor was an empty account, so no statement of that account has it.
 		}
 		if isPayer {
 			var isExact bool
@@ -111,7 +119,7 @@ func applyReceipts(start, end Checkpoint, receipts []*Receipt) (*Statement, erro
 		entry.Balance = balance
 		statement.Entries, statement.IsComplete = append(statement.Entries, entry), statement.IsComplete && !entry.isFeeUnderpaid
 	}
-	statement.End.Balance, statement.End.Nonce, statement.ClosingBalance = balance, nonce, balance
+	statement.End.Balance, statement.End.Nonce, statement.End.SponsoredCount, statement.ClosingBalance = balance, nonce, sponsoredCount, balance
 	return statement, nil
 }
 

@@ -44,7 +44,7 @@ func (r *statementReader) dropNewerBlocks(cursor string, pageSize int) {
 	r.Receipts, r.cursor, r.end = slices.Clone(r.Receipts[index:]), cursor, state
 }
 
-// undoReceipts returns the balance and nonce before receipts, newest first. isExact is false if they cannot lead to state,
+// undoReceipts returns the state before receipts, newest first. isExact is false if they cannot lead to state,
 // or if a failed transfer may have burned less than its fee. An omitted credit leaves too high a balance, which no replay reaches.
 func undoReceipts(state Checkpoint, receipts []*Receipt) (_ Checkpoint, isExact bool) {
 	for _, receipt := range receipts {
@@ -55,7 +55,7 @@ func undoReceipts(state Checkpoint, receipts []*Receipt) (_ Checkpoint, isExact 
 	return state, true
 }
 
-// undoTransfer sets the balance and nonce before a transfer of any account. It returns false as undoReceipts does.
+// undoTransfer sets the state before a transfer of any account. It returns false as undoReceipts does.
 func (c *Checkpoint) undoTransfer(proof *protocol.TransactionProof) (isExact bool) {
 	transfer, result := &proof.Transfer, proof.Result
 	if result == protocol.ResultSkipped {
@@ -68,6 +68,10 @@ func (c *Checkpoint) undoTransfer(proof *protocol.TransactionProof) (isExact boo
 	if transfer.GetPayer().Address() == c.Address {
 		if cost, isExact = getPaidFee(proof); !isExact && c.Balance == 0 && cost > 0 {
 			return false
+		}
+		// A count of 0 after a sponsored transfer means that the account was empty.
+		if transfer.Kind() == protocol.KindSponsored && c.SponsoredCount > 0 {
+			c.SponsoredCount--
 		}
 	}
 	if transfer.Sender.Address() == c.Address {

@@ -97,7 +97,7 @@ type transferAccounts struct {
 	additional *trie.Slot
 }
 
-// applyTransfer executes a transfer in version 3. The treasury's balance and nonce wrap around at 2^64, which only
+// applyTransfer executes a transfer in version 3. The treasury's balance and nonce, and a sponsor's count, wrap around at 2^64, which only
 // a state that an earlier fraudulent bucket made up can reach.
 func (a *transferAccounts) applyTransfer(transfer *Transfer, number, bondAmount uint64) (result Result, paidFee uint64) {
 	kind, payer := transfer.Kind(), a.sender
@@ -111,6 +111,9 @@ func (a *transferAccounts) applyTransfer(transfer *Transfer, number, bondAmount 
 	if kind == KindSponsored {
 		payer = a.additional
 		isFunded = a.sender.Balance >= transfer.Amount && payer.Balance >= transfer.Fee
+		if payer.CountsSponsorship(transfer.Fee) {
+			payer.SponsoredCount, payer.Exists = payer.SponsoredCount+1, true
+		}
 	}
 	isAllowed := a.recipient != a.treasury
 	if kind == KindDeposit {

@@ -33,7 +33,9 @@ func executeNaively(accounts testchain.Accounts, transfer *protocol.Transfer, id
 	edit(sender, func(account *trie.Account) { account.Nonce++ })
 	payer := sender
 	if sponsor, isSponsored := transfer.GetSponsor(); isSponsored {
-		payer = sponsor.Address()
+		if payer = sponsor.Address(); accounts[payer.TrieKey()] != (trie.Account{}) || transfer.Fee == 0 {
+			edit(payer, func(account *trie.Account) { account.SponsoredCount++ })
+		}
 	}
 	paidFee := min(transfer.Fee, accounts[payer.TrieKey()].Balance)
 	move(payer, treasury, paidFee)

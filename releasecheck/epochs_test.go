@@ -31,12 +31,12 @@ func TestVersion3MovesEveryFeeAndStakeToTheTreasury(t *testing.T) {
 		result   []byte
 		treasury account
 	}{
-		"ordinary":         {transfer{amount: 5, fee: 2}, []byte{resultExecuted}, account{true, 2, 0}},
-		"to the treasury":  {transfer{recipient: treasury, amount: 5, fee: 2}, failed(2), account{true, 2, 0}},
-		"deposit":          {transfer{form: formDeposit, recipient: treasury, amount: bondAmount, fee: 2}, []byte{resultExecuted}, account{true, bondAmount + 2, 1}},
+		"ordinary":         {transfer{amount: 5, fee: 2}, []byte{resultExecuted}, account{true, 2, 0, 0}},
+		"to the treasury":  {transfer{recipient: treasury, amount: 5, fee: 2}, failed(2), account{true, 2, 0, 0}},
+		"deposit":          {transfer{form: formDeposit, recipient: treasury, amount: bondAmount, fee: 2}, []byte{resultExecuted}, account{true, bondAmount + 2, 1, 0}},
 		"wrong deposit":    {transfer{form: formDeposit, recipient: treasury, amount: 5}, failed(0), account{}},
-		"sponsored":        {transfer{form: formSponsored, fields: sponsor[:], amount: genesisBalance, fee: 2}, []byte{resultExecuted}, account{true, 2, 0}},
-		"unfunded sponsor": {transfer{form: formSponsored, fields: sponsor[:], amount: 5, fee: genesisBalance + 1}, failed(genesisBalance), account{true, genesisBalance, 0}},
+		"sponsored":        {transfer{form: formSponsored, fields: sponsor[:], amount: genesisBalance, fee: 2}, []byte{resultExecuted}, account{true, 2, 0, 0}},
+		"unfunded sponsor": {transfer{form: formSponsored, fields: sponsor[:], amount: 5, fee: genesisBalance + 1}, failed(genesisBalance), account{true, genesisBalance, 0, 0}},
 	} {
 		l := createGenesisLedger(2)
 		test.senderKey, test.expiry = sender, 1

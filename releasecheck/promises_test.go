@@ -284,7 +284,7 @@ func (f *fixture) addFailedStatement(timeMS int64) {
 }
 
 func mintMoney(f *fixture) {
-	f.ledger.root = f.ledger.root.setAccount(computeTrieKey(deriveAddress(0)), account{true, 2 * genesisBalance, 1}, 0)
+	f.ledger.root = f.ledger.root.setAccount(computeTrieKey(deriveAddress(0)), account{true, 2 * genesisBalance, 1, 0}, 0)
 	f.appendBlock(22_000)
 }
 

@@ -30,7 +30,7 @@ func createGenesisLedger(accountCount uint64) *ledger {
 	forEachInParallel(len(keys), func(index int) { keys[index] = computeTrieKey(deriveAddress(uint64(index))) })
 	l := &ledger{}
 	for _, key := range keys {
-		l.root = l.root.setAccount(key, account{true, genesisBalance, 0}, 0)
+		l.root = l.root.setAccount(key, account{true, genesisBalance, 0, 0}, 0)
 	}
 	return l
 }
@@ -42,12 +42,12 @@ func (l *ledger) executeTransfer(t *transfer, number uint64) byte {
 		return resultSkipped
 	}
 	if sender.balance < t.amount+t.fee || senderKey != recipientKey && l.root.getAccount(recipientKey).balance > math.MaxUint64-t.amount {
-		l.root = l.root.setAccount(senderKey, account{true, sender.balance - min(t.fee, sender.balance), sender.nonce + 1}, 0)
+		l.root = l.root.setAccount(senderKey, account{true, sender.balance - min(t.fee, sender.balance), sender.nonce + 1, sender.sponsoredCount}, 0)
 		return resultFailed
 	}
-	l.root = l.root.setAccount(senderKey, account{true, sender.balance - t.amount - t.fee, sender.nonce + 1}, 0)
+	l.root = l.root.setAccount(senderKey, account{true, sender.balance - t.amount - t.fee, sender.nonce + 1, sender.sponsoredCount}, 0)
 	recipient := l.root.getAccount(recipientKey)
-	l.root = l.root.setAccount(recipientKey, account{true, recipient.balance + t.amount, recipient.nonce}, 0)
+	l.root = l.root.setAccount(recipientKey, account{true, recipient.balance + t.amount, recipient.nonce, recipient.sponsoredCount}, 0)
 	return resultExecuted
 }
 
@@ -56,7 +56,7 @@ func (l *ledger) executeVersion3(t *transfer, id Hash, number, bondAmount uint64
 	sender, recipient, treasury := computeTrieKey(computeAddress(t.senderKey)), computeTrieKey(t.recipient), computeTrieKey(computeAddress(treasuryKey))
 	change := func(key Hash, balanceDelta, nonceDelta uint64) {
 		if value := l.root.getAccount(key); balanceDelta|nonceDelta != 0 {
-			l.root = l.root.setAccount(key, account{true, value.balance + balanceDelta, value.nonce + nonceDelta}, 0)
+			l.root = l.root.setAccount(key, account{true, value.balance + balanceDelta, value.nonce + nonceDelta, value.sponsoredCount}, 0)
 		}
 	}
 	if value := l.root.getAccount(sender); t.form != formPayout {
@@ -68,6 +68,9 @@ func (l *ledger) executeVersion3(t *transfer, id Hash, number, bondAmount uint64
 	payer := sender
 	if t.form == formSponsored {
 		payer = computeTrieKey(computeAddress(Hash(t.fields)))
+		if value := l.root.getAccount(payer); value.balance|value.nonce|value.sponsoredCount != 0 || t.fee == 0 {
+			l.root = l.root.setAccount(payer, account{true, value.balance, value.nonce, value.sponsoredCount + 1}, 0)
+		}
 	}
 	paidFee, overflows := min(t.fee, l.root.getAccount(payer).balance), sender != recipient && l.root.getAccount(recipient).balance > math.MaxUint64-t.amount
 	change(payer, -paidFee, 0)
@@ -104,7 +107,7 @@ func (a *analysis) verifyAccountReads() map[statePosition][]provenAccount {
 			continue
 		}
 		value, bucket, err := a.verifyAccountProof(h, read.Address, read.Proof)
-		if claimed := (account{read.Exists, read.Balance, read.Nonce}); err != nil || value != claimed && !read.IsProofOnly {
+		if claimed := (account{read.Exists, read.Balance, read.Nonce, value.sponsoredCount}); err != nil || value != claimed && !read.IsProofOnly {
 			a.replay.balances.expect(false, "%s: claims %+v and proves %+v, error %v", a.describeCall(read.Call), claimed, value, err)
 			continue
 		}

@@ -1,13 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 )
 
 type account struct {
-	exists         bool
-	balance, nonce uint64
+	exists                         bool
+	balance, nonce, sponsoredCount uint64
 }
 
 func computeTrieKey(address Hash) Hash { return hashTagged(tagTrieKey, address[:]) }
@@ -15,10 +16,14 @@ func computeTrieKey(address Hash) Hash { return hashTagged(tagTrieKey, address[:
 func getKeyBit(key *Hash, depth int) byte { return key[depth/8] >> (7 - depth%8) & 1 }
 
 func hashLeaf(key Hash, value account) Hash {
-	input := [49]byte{tagLeaf}
+	input := [57]byte{tagLeaf}
 	copy(input[1:], key[:])
 	binary.BigEndian.PutUint64(input[33:], value.balance)
 	binary.BigEndian.PutUint64(input[41:], value.nonce)
+	if value.sponsoredCount == 0 {
+		return sha256.Sum256(input[:49])
+	}
+	binary.BigEndian.PutUint64(input[49:], value.sponsoredCount)
 	return sha256.Sum256(input[:])
 }
 
@@ -76,6 +81,16 @@ func (node *trieNode) computeHash() Hash {
 	return node.hash
 }
 
+func readAccount(d *decoder) account {
+	var sponsoredCount uint64
+	if bytes.HasPrefix(d.data[d.offset:], []byte{0x80, 0}) {
+		d.readFixed(2)
+		sponsoredCount = d.readVarint()
+		d.require(sponsoredCount != 0, "a sponsored count above 0")
+	}
+	return account{true, d.readVarint(), d.readVarint(), sponsoredCount}
+}
+
 // verifyTrieProof verifies the multiproof of one key.
 func verifyTrieProof(root, key Hash, proof []byte) (account, error) {
 	return decodeAll(proof, func(d *decoder) (value account) {
@@ -104,7 +119,7 @@ func verifyTrieProof(root, key Hash, proof []byte) (account, error) {
 				}
 				return hashPair(readSibling(), readSubtree(depth+1))
 			case readTag():
-				value = account{true, d.readVarint(), d.readVarint()}
+				value = readAccount(d)
 				return hashLeaf(key, value)
 			case readTag():
 				other := d.readHash()
@@ -112,7 +127,7 @@ func verifyTrieProof(root, key Hash, proof []byte) (account, error) {
 				for bit := range depth {
 					d.require(getKeyBit(&other, bit) == getKeyBit(&key, bit), "a key with the same prefix")
 				}
-				return hashLeaf(other, account{true, d.readVarint(), d.readVarint()})
+				return hashLeaf(other, readAccount(d))
 			}
 			return Hash{}
 		}

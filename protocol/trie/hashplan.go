@@ -86,7 +86,8 @@ func (p *HashPlan) Evaluate() {
 func (p *HashPlan) evaluateLeaves() {
 	queue := multihash.NewQueue()
 	for i := range p.leaves {
-		queue.Add(&p.hashes[p.leaves[i].output], p.leaves[i].preimage[:])
+		job := &p.leaves[i]
+		queue.Add(&p.hashes[job.output], job.preimage.data[:job.preimage.size])
 	}
 	queue.Finish()
 	p.leaves = p.leaves[:0]

@@ -23,7 +23,10 @@ func hashModel(accounts map[trie.Key]trie.Account, depth int) trie.Hash {
 	for key, account := range accounts {
 		if len(accounts) == 1 {
 			input := binary.BigEndian.AppendUint64(append([]byte{0}, key[:]...), account.Balance)
-			return sha256.Sum256(binary.BigEndian.AppendUint64(input, account.Nonce))
+			if input = binary.BigEndian.AppendUint64(input, account.Nonce); account.SponsoredCount != 0 {
+				input = binary.BigEndian.AppendUint64(input, account.SponsoredCount)
+			}
+			return sha256.Sum256(input)
 		}
 		halves[key[depth/8]>>(7-depth%8)&1][key] = account
 	}
@@ -46,7 +49,13 @@ var keyGenerator = rapid.Custom(func(t *rapid.T) trie.Key {
 	return trie.Key{0: byte(rapid.IntRange(0, 15).Draw(t, "first") << 4), 31: byte(rapid.IntRange(0, 2).Draw(t, "last"))}
 })
 
-var accountGenerator = rapid.Make[trie.Account]()
+var accountGenerator = rapid.Custom(func(t *rapid.T) trie.Account {
+	account := rapid.Make[trie.Account]().Draw(t, "account")
+	if rapid.Bool().Draw(t, "hasNeverSponsored") {
+		account.SponsoredCount = 0
+	}
+	return account
+})
 
 func drawTrie(t *rapid.T, maxCount int) (map[trie.Key]trie.Account, []trie.Key) {
 	accounts := rapid.MapOfN(keyGenerator, accountGenerator, 0, maxCount).Draw(t, "accounts")
@@ -154,6 +163,24 @@ func TestNonCanonicalProofsAreRejected(t *testing.T) {
 	} {
 		if _, err := trie.VerifyProof(test.root, key, test.proof); !errors.Is(err, trie.ErrInvalidProof) {
 			t.Errorf("%s: error is %v, expected ErrInvalidProof", name, err)
+		}
+	}
+}
+
+func TestProofHasASponsoredCountExactlyIfItIsNotZero(t *testing.T) {
+	for _, test := range []struct {
+		proof          string
+		sponsoredCount uint64
+		isValid        bool
+	}{
+		{"01400501", 0, true}, {"01408000020501", 2, true},
+		{"01408000000501", 0, false}, {"01400501", 2, false}, {"01408000020501", 0, false}, {"0140800082000501", 2, false}, {"01408000028000020501", 2, false},
+	} {
+		proof, _ := hex.DecodeString(test.proof)
+		account := trie.Account{Balance: 5, Nonce: 1, SponsoredCount: test.sponsoredCount}
+		slot, err := trie.VerifyProof(hashModel(map[trie.Key]trie.Account{{}: account}, 0), trie.Key{}, proof)
+		if (err == nil) != test.isValid || test.isValid && slot.Account != account {
+			t.Errorf("%+v: account is %+v, error is %v", test, slot.Account, err)
 		}
 	}
 }

@@ -66,8 +66,15 @@ func (r *proofReader) readUvarint() uint64 {
 	return value
 }
 
-func (r *proofReader) readAccount() Account {
-	return Account{Balance: r.readUvarint(), Nonce: r.readUvarint()}
+func (r *proofReader) readAccount() (account Account) {
+	if len(r.data) >= len(sponsorMarker) && string(r.data[:len(sponsorMarker)]) == sponsorMarker {
+		r.data = r.data[len(sponsorMarker):]
+		if account.SponsoredCount = r.readUvarint(); account.SponsoredCount == 0 {
+			r.fail("sponsored_count is an explicit 0")
+		}
+	}
+	account.Balance, account.Nonce = r.readUvarint(), r.readUvarint()
+	return account
 }
 
 // finish returns the first error, or an error if any input is unread.

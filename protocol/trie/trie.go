@@ -20,7 +20,15 @@ type Hash = [32]byte
 type Key [32]byte
 
 // Account is the value stored under a key.
-type Account struct{ Balance, Nonce uint64 }
+type Account struct {
+	Balance, Nonce uint64
+	// SponsoredCount is the count of transfers that the account has sponsored. No hash or encoding includes it while it is 0.
+	SponsoredCount uint64
+}
+
+// CountsSponsorship reports whether sponsoring a transfer with fee, which is not skipped, raises SponsoredCount.
+// An empty account is exempt unless fee is 0, since a failed transfer could otherwise create an account without paying min_fee.
+func (a Account) CountsSponsorship(fee uint64) bool { return a != Account{} || fee == 0 }
 
 // Slot is the state of a key. Account is zero unless Exists is set.
 type Slot struct {
@@ -61,13 +69,20 @@ func HashLeaf(key *Key, account Account) Hash {
 }
 
 // leafPreimage starts with the leaf's tag, which is 0.
-type leafPreimage [49]byte
+type leafPreimage struct {
+	data [57]byte
+	size uint8
+}
 
 func (p *leafPreimage) encode(key *Key, account Account) []byte {
-	*(*Key)(p[1:]) = *key
-	binary.BigEndian.PutUint64(p[33:], account.Balance)
-	binary.BigEndian.PutUint64(p[41:], account.Nonce)
-	return p[:]
+	*(*Key)(p.data[1:]) = *key
+	binary.BigEndian.PutUint64(p.data[33:], account.Balance)
+	binary.BigEndian.PutUint64(p.data[41:], account.Nonce)
+	if p.size = 49; account.SponsoredCount != 0 {
+		binary.BigEndian.PutUint64(p.data[49:], account.SponsoredCount)
+		p.size = 57
+	}
+	return p.data[:p.size]
 }
 
 // HashBranch returns the hash of a subtree that holds at least two accounts.

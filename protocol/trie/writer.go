@@ -61,7 +61,13 @@ func (w *ProofWriter) WriteTerminal(keys []Key, leaf *Leaf) {
 	w.writeAccount(leaf.Account)
 }
 
+// sponsorMarker precedes the SponsoredCount of an account. It is not a minimal varint, so no balance starts with it.
+const sponsorMarker = "\x80\x00"
+
 func (w *ProofWriter) writeAccount(account Account) {
+	if account.SponsoredCount != 0 {
+		w.data = binary.AppendUvarint(append(w.data, sponsorMarker...), account.SponsoredCount)
+	}
 	w.data = binary.AppendUvarint(binary.AppendUvarint(w.data, account.Balance), account.Nonce)
 }
 

@@ -35,7 +35,7 @@ func (s *State) Commit(changes *ChangeSet) error {
 
 func (p *patch) apply(t *tree) {
 	for i := range p.leaves {
-		*t.getLeaf(p.relocate(p.leaves[i].id)) = p.leaves[i].value
+		t.leaves.setLeaf(p.relocate(p.leaves[i].id).getLeafIndex(), &p.leaves[i].value)
 	}
 	for i := range p.branches {
 		write := &p.branches[i]

@@ -40,7 +40,7 @@ func TestFileProverProvesPresentAndAbsentKeysAndRejectsDamage(t *testing.T) {
 				}
 			}
 		}
-		lastKey := trie.Key(file.Bytes()[file.Len()-accountSize:])
+		lastKey := trie.Key(file.Bytes()[file.Len()-recordSize:])
 		file.Bytes()[file.Len()-1]++
 		if _, err := prover.Prove(lastKey); !errors.Is(err, ErrInvalidSnapshot) {
 			t.Errorf("with %d accounts, a damaged chunk gives %v", accountCount, err)

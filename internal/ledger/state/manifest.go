@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
@@ -13,13 +14,13 @@ const (
 	snapshotVersion, depositSnapshotVersion = 1, 2
 	manifestHeaderSize                      = 1 + 8 + 32 // version, number, root
 	manifestEntrySize                       = 2 + 32     // depth, hash
-	accountSize                             = 32 + 8 + 8 // key, balance, nonce
+	recordSize                              = 32 + 8 + 8 // key, balance, nonce
 	maxChunkAccounts                        = 1 << 14
 
 	// MaxManifestSize is the limit of an encoded manifest, enough for 2^31 accounts with uniform keys.
 	MaxManifestSize = manifestHeaderSize + depositRangeSize + manifestEntrySize<<18
-	// MaxChunkSize is the limit of an encoded chunk.
-	MaxChunkSize = maxChunkAccounts * accountSize
+	// MaxChunkSize is the limit of an encoded chunk, in which an account has one or two records.
+	MaxChunkSize = 2 * maxChunkAccounts * recordSize
 )
 
 // ErrInvalidSnapshot is wrapped by every error about the bytes of a manifest, chunk or snapshot file.
@@ -103,9 +104,27 @@ func DecodeManifest(encoded []byte) (*Manifest, error) {
 	return m, nil
 }
 
+// appendAccount appends the record of leaf. A SponsoredCount follows in a second record, with the same key and a zero nonce.
 func appendAccount(chunk []byte, leaf *trie.Leaf) []byte {
-	chunk = append(chunk, leaf.Key[:]...)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(chunk, leaf.Balance), leaf.Nonce)
+	chunk = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(chunk, leaf.Key[:]...), leaf.Balance), leaf.Nonce)
+	if leaf.SponsoredCount != 0 {
+		chunk = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(chunk, leaf.Key[:]...), leaf.SponsoredCount), 0)
+	}
+	return chunk
+}
+
+// decodeAccounts appends the accounts of whole records to leaves. Any other repetition of a key stays a duplicate, which subtree.build refuses.
+func decodeAccounts(leaves []trie.Leaf, records []byte) []trie.Leaf {
+	leaves = slices.Grow(leaves, len(records)/recordSize)
+	for record := range slices.Chunk(records, recordSize) {
+		leaf := trie.Leaf{Key: trie.Key(record), Account: trie.Account{Balance: binary.BigEndian.Uint64(record[32:]), Nonce: binary.BigEndian.Uint64(record[40:])}}
+		if last := len(leaves) - 1; last >= 0 && leaves[last].Key == leaf.Key && leaves[last].SponsoredCount == 0 && leaf.Balance != 0 && leaf.Nonce == 0 {
+			leaves[last].SponsoredCount = leaf.Balance
+		} else {
+			leaves = append(leaves, leaf)
+		}
+	}
+	return leaves
 }
 
 // VerifyChunk checks an untrusted chunk. It is safe for concurrent use.
@@ -125,15 +144,12 @@ func (m *Manifest) decodeChunk(index int, chunk []byte, s *subtree) error {
 		_, err := m.decodeDepositChunk(index, chunk)
 		return err
 	}
-	if len(chunk) > MaxChunkSize || len(chunk)%accountSize != 0 {
+	if len(chunk) > MaxChunkSize || len(chunk)%recordSize != 0 {
 		return fmt.Errorf("%w: chunk %d has %d bytes, expected a multiple of %d, at most %d",
-			ErrInvalidSnapshot, index, len(chunk), accountSize, MaxChunkSize)
+			ErrInvalidSnapshot, index, len(chunk), recordSize, MaxChunkSize)
 	}
-	s.leaves = resize(s.leaves, len(chunk)/accountSize)
-	for i := range s.leaves {
-		record := chunk[i*accountSize:]
-		s.leaves[i].Key = trie.Key(record)
-		s.leaves[i].Balance, s.leaves[i].Nonce = binary.BigEndian.Uint64(record[32:]), binary.BigEndian.Uint64(record[40:])
+	if s.leaves = decodeAccounts(s.leaves[:0], chunk); len(s.leaves) > maxChunkAccounts {
+		return fmt.Errorf("%w: chunk %d has %d accounts, expected at most %d", ErrInvalidSnapshot, index, len(s.leaves), maxChunkAccounts)
 	}
 	node, expected := m.cut.getSubtree(m.chunks[index]), m.hashes[m.chunks[index]]
 	if err := s.build(&node.prefix, node.depth); err != nil {

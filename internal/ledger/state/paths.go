@@ -67,7 +67,7 @@ func (p *paths) load(r *reader, root nodeRef, depth int, l *pathLoader) {
 					l.nextRanges = append(l.nextRanges, keyRange{covered.start, split}, keyRange{split, covered.end})
 				}
 			} else if ref.id.isLeaf() {
-				p.addLeaf(pathLeaf{Leaf: *r.getLeaf(ref), id: ref.id}, covered)
+				p.addLeaf(pathLeaf{Leaf: r.getLeaf(ref), id: ref.id}, covered)
 				node.hash, node.accountCount, node.leaf = trie.HashIndex(len(p.hashes)), 1, int32(len(p.leaves)-1)
 			}
 			p.nodes = append(p.nodes, node)

@@ -64,12 +64,12 @@ func (s *Snapshot) EncodeChunk(index int) []byte {
 	if index >= len(s.chunks) {
 		return s.depositChunks[index-len(s.chunks)]
 	}
-	chunk := make([]byte, 0, s.chunks[index].accountCount*accountSize)
+	chunk := make([]byte, 0, s.chunks[index].accountCount*recordSize)
 	s.state.tree.visitLeaves(s.chunks[index].root, func(id nodeID) {
 		if id.getLeafIndex() >= s.leafCount {
 			return
 		}
-		leaf := *s.state.tree.getLeaf(id)
+		leaf := s.state.tree.getLeaf(id)
 		if account, ok := s.overwritten[id]; ok {
 			leaf.Account = account
 		}

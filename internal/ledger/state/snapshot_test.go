@@ -52,8 +52,13 @@ func TestSnapshotFileRoundTripsAtEverySize(t *testing.T) {
 	for i := range clustered {
 		copy(clustered[i].Key[:], "a shared 24-byte prefix.")
 	}
+	sponsors := makeRandomLeaves(1, maxChunkAccounts)
+	for i := range sponsors {
+		sponsors[i].SponsoredCount = 1 + uint64(i)
+	}
+	clustered[0].Nonce, clustered[1].SponsoredCount, clustered[2].Account = overflowNonce, math.MaxUint64, trie.Account{SponsoredCount: 1}
 	for _, leaves := range [][]trie.Leaf{
-		nil, makeRandomLeaves(1, 1), makeRandomLeaves(1, 20), makeRandomLeaves(1, maxChunkAccounts),
+		sponsors, nil, makeRandomLeaves(1, 1), makeRandomLeaves(1, 20), makeRandomLeaves(1, maxChunkAccounts),
 		makeRandomLeaves(1, maxChunkAccounts+1), makeRandomLeaves(1, pageSize+1000), append(clustered, trie.Leaf{}),
 	} {
 		sorted := sortLeaves(leaves)
@@ -98,13 +103,13 @@ func TestInvalidChunksAreRejectedAndDoNotAffectTheBuilder(t *testing.T) {
 	source := must(Build(3, makeRandomLeaves(2, 3*maxChunkAccounts)))
 	snapshot := source.OpenSnapshot()
 	builder, chunk := NewBuilder(must(DecodeManifest(snapshot.GetManifest()))), snapshot.EncodeChunk(0)
-	first, second, rest := chunk[:accountSize], chunk[accountSize:2*accountSize], chunk[2*accountSize:]
+	first, second, rest := chunk[:recordSize], chunk[recordSize:2*recordSize], chunk[2*recordSize:]
 	changedBalance := slices.Clone(chunk)
 	changedBalance[39]++
 	for name, invalid := range map[string][]byte{
-		"empty": nil, "partial record": chunk[1:], "omitted account": chunk[accountSize:], "changed balance": changedBalance,
+		"empty": nil, "partial record": chunk[1:], "omitted account": chunk[recordSize:], "changed balance": changedBalance,
 		"repeated account": slices.Concat(first, chunk), "unsorted": slices.Concat(second, first, rest),
-		"another chunk": snapshot.EncodeChunk(1), "oversized": make([]byte, MaxChunkSize+accountSize),
+		"another chunk": snapshot.EncodeChunk(1), "oversized": make([]byte, MaxChunkSize+recordSize),
 		"keys that differ only in the prefix": slices.Concat(first, []byte{first[0] | 0x80}, first[1:]),
 	} {
 		if err := builder.AddChunk(0, invalid); !errors.Is(err, ErrInvalidSnapshot) {
@@ -128,6 +133,24 @@ func TestInvalidChunksAreRejectedAndDoNotAffectTheBuilder(t *testing.T) {
 	loaded := must(builder.Finish())
 	if loaded.GetAccountCount() != source.GetAccountCount() || !bytes.Equal(encodeState(loaded), encodeFile(snapshot)) {
 		t.Fatal("the loaded state differs from the source")
+	}
+}
+
+func TestChunkHasOneEncodingOfASponsoredCount(t *testing.T) {
+	sponsor, other := trie.Leaf{Key: trie.Key{1}, Account: trie.Account{Balance: 5, SponsoredCount: 2}}, trie.Leaf{Key: trie.Key{2}}
+	snapshot := must(Build(0, []trie.Leaf{sponsor, other})).OpenSnapshot()
+	manifest, chunk := must(DecodeManifest(snapshot.GetManifest())), snapshot.EncodeChunk(0)
+	first, count, last := chunk[:recordSize], chunk[recordSize:2*recordSize], chunk[2*recordSize:]
+	for name, invalid := range map[string][]byte{
+		"omitted": slices.Concat(first, last), "repeated": slices.Concat(first, count, count, last), "explicit 0": slices.Concat(chunk, last),
+		"before its account": slices.Concat(count, first, last), "with a nonce": slices.Concat(first, count[:recordSize-1], []byte{1}, last),
+	} {
+		if err := manifest.VerifyChunk(0, invalid); !errors.Is(err, ErrInvalidSnapshot) {
+			t.Errorf("%s: error is %v, expected ErrInvalidSnapshot", name, err)
+		}
+	}
+	if err := manifest.VerifyChunk(0, chunk); err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -86,7 +86,7 @@ func (s *subtree) copyTo(t *tree) nodeID {
 		return emptyID
 	}
 	for i := range s.leaves {
-		*t.leaves.get(firstLeaf + uint32(i)) = s.leaves[i]
+		t.leaves.setLeaf(firstLeaf+uint32(i), &s.leaves[i])
 	}
 	for i := range s.branches {
 		node := t.branches.get(firstBranch + uint32(i))

@@ -34,7 +34,7 @@ type branch struct {
 // The owner must stay reachable during every access (see arena); unlocking its mutex afterwards ensures that.
 type tree struct {
 	branches arena[branch]
-	leaves   arena[trie.Leaf]
+	leaves   leafStore
 	root     nodeID
 	// shortcuts holds the branch at shortcutDepth for each key prefix, or emptyID. A branch never moves, so each stays valid.
 	shortcuts     []nodeID
@@ -62,8 +62,8 @@ func (t *tree) getShortcut(key *trie.Key) *nodeID {
 	return &t.shortcuts[binary.BigEndian.Uint64(key[:])>>(64-t.shortcutDepth)]
 }
 
-func (t *tree) getBranch(id nodeID) *branch  { return t.branches.get(uint32(id) - 1) }
-func (t *tree) getLeaf(id nodeID) *trie.Leaf { return t.leaves.get(id.getLeafIndex()) }
+func (t *tree) getBranch(id nodeID) *branch { return t.branches.get(uint32(id) - 1) }
+func (t *tree) getLeaf(id nodeID) trie.Leaf { return t.leaves.getLeaf(id.getLeafIndex()) }
 
 func (t *tree) getHash(id nodeID) trie.Hash {
 	switch {
@@ -107,7 +107,8 @@ func (t *tree) writeProof(writer *trie.ProofWriter, id nodeID, keys []trie.Key, 
 		t.writeProof(writer, children[0], keys[:split], depth+1)
 		t.writeProof(writer, children[1], keys[split:], depth+1)
 	case id.isLeaf():
-		writer.WriteTerminal(keys, t.getLeaf(id))
+		leaf := t.getLeaf(id)
+		writer.WriteTerminal(keys, &leaf)
 	default:
 		writer.WriteTerminal(keys, nil)
 	}

@@ -77,10 +77,14 @@ func (r *reader) getBranch(ref nodeRef) *branch {
 	return &r.layers[ref.layer-1].patches[ref.patch].branches[ref.index].value
 }
 
-func (r *reader) getLeaf(ref nodeRef) *trie.Leaf {
+func (r *reader) getLeaf(ref nodeRef) trie.Leaf {
 	if ref.layer == 0 {
 		return r.tree.getLeaf(ref.id)
 	}
+	return *r.getUncommittedLeaf(ref)
+}
+
+func (r *reader) getUncommittedLeaf(ref nodeRef) *trie.Leaf {
 	return &r.layers[ref.layer-1].patches[ref.patch].leaves[ref.index].value
 }
 
@@ -105,8 +109,10 @@ func (r *reader) resolveLocation(layer uint16, stored location) location {
 func (r *reader) prefetchNode(ref nodeRef) {
 	if ref.id.isBranch() {
 		prefetch.Load(r.getBranch(ref))
+	} else if ref.id.isLeaf() && ref.layer == 0 {
+		prefetch.Load(r.tree.leaves.get(ref.id.getLeafIndex()))
 	} else if ref.id.isLeaf() {
-		prefetch.Load(r.getLeaf(ref))
+		prefetch.Load(r.getUncommittedLeaf(ref))
 	}
 }
 
@@ -152,8 +158,11 @@ func (r *reader) findSlots(keys []trie.Key, slots []trie.Slot) {
 			}
 		}
 		for i, ref := range refs {
-			if ref.id.isLeaf() && r.getLeaf(ref).Key == keys[i] {
-				slots[i] = trie.Slot{Account: r.getLeaf(ref).Account, Exists: true}
+			if !ref.id.isLeaf() {
+				continue
+			}
+			if leaf := r.getLeaf(ref); leaf.Key == keys[i] {
+				slots[i] = trie.Slot{Account: leaf.Account, Exists: true}
 			}
 		}
 	})

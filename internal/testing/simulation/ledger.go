@@ -31,6 +31,8 @@ type moneyMutation string
 const (
 	mutationBurnedFees      moneyMutation = "fees are burned"
 	mutationSenderPays      moneyMutation = "the sender pays a sponsored fee"
+	mutationUncountedFees   moneyMutation = "a sponsored fee is not counted"
+	mutationFreeSponsor     moneyMutation = "an unpaid fee creates its sponsor"
 	mutationWholeFee        moneyMutation = "a failed transfer reports its whole fee"
 	mutationAnyDeposit      moneyMutation = "a deposit may have any amount"
 	mutationOpenTreasury    moneyMutation = "any transfer may pay the treasury"
@@ -58,7 +60,9 @@ func (s *simulation) applyTransfer(accounts testchain.Accounts, transfer *protoc
 	keys, kind, isVersion3 := s.listAccountKeys(transfer), transfer.Kind(), s.chain.Epochs != nil
 	addToBalance := func(key trie.Key, delta uint64) {
 		if delta != 0 {
-			accounts[key] = trie.Account{Nonce: accounts[key].Nonce, Balance: accounts[key].Balance + delta}
+			account := accounts[key]
+			account.Balance += delta
+			accounts[key] = account
 		}
 	}
 	sender, exists := accounts[keys[0]]
@@ -66,7 +70,14 @@ func (s *simulation) applyTransfer(accounts testchain.Accounts, transfer *protoc
 		if !exists || sender.Nonce != transfer.Nonce || number > transfer.Expiry {
 			return protocol.ResultSkipped, 0
 		}
-		accounts[keys[0]] = trie.Account{Nonce: sender.Nonce + 1, Balance: sender.Balance}
+		sender.Nonce++
+		accounts[keys[0]] = sender
+	}
+	if kind == protocol.KindSponsored && s.moneyMutation != mutationUncountedFees {
+		if sponsor := accounts[keys[3]]; sponsor != (trie.Account{}) || transfer.Fee == 0 || s.moneyMutation == mutationFreeSponsor {
+			sponsor.SponsoredCount++
+			accounts[keys[3]] = sponsor
+		}
 	}
 	payerKey := keys[0]
 	if kind == protocol.KindSponsored && s.moneyMutation != mutationSenderPays {

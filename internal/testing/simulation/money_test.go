@@ -21,7 +21,7 @@ func TestSeedsOfVersion3(t *testing.T) {
 }
 
 func TestSeedsNoticeEachWrongMoneyRule(t *testing.T) {
-	for _, mutation := range []moneyMutation{mutationBurnedFees, mutationSenderPays, mutationWholeFee, mutationAnyDeposit, mutationOpenTreasury, mutationMissingPosition} {
+	for _, mutation := range []moneyMutation{mutationBurnedFees, mutationSenderPays, mutationUncountedFees, mutationFreeSponsor, mutationWholeFee, mutationAnyDeposit, mutationOpenTreasury, mutationMissingPosition} {
 		t.Run(string(mutation), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(40) {

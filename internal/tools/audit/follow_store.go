@@ -32,6 +32,9 @@ const (
 	fullRecordSize = 256 << 10
 )
 
+// sponsoredCountKey holds the SponsoredCount of the preceding key as its balance. No address is known to hash to it.
+var sponsoredCountKey = trie.Key([]byte("the preceding sponsored count..."))
+
 // position describes the stored accounts.
 type position struct {
 	Header protocol.Header `json:"header"`
@@ -96,7 +99,11 @@ func makeRecordKey(sequence uint64) []byte {
 }
 
 func appendLeaf(record []byte, key trie.Key, account trie.Account) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(record, key[:]...), account.Balance), account.Nonce)
+	record = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(record, key[:]...), account.Balance), account.Nonce)
+	if account.SponsoredCount != 0 {
+		record = appendLeaf(record, sponsoredCountKey, trie.Account{Balance: account.SponsoredCount})
+	}
+	return record
 }
 
 // addRecord returns the entry of the next record.
@@ -152,8 +159,14 @@ func (s *followStore) loadLedger(ctx context.Context) (*ledger, error) {
 	l, stored := newLedger(), &s.position
 	l.reserveAccounts(stored.AccountCount)
 	err := s.Scan(makeRecordKey(stored.FirstSequence), makeRecordKey(stored.EndSequence), func(_, record []byte) bool {
+		var last trie.Leaf
 		for leaf := range slices.Chunk(record[:len(record)-len(record)%leafSize], leafSize) { // The root check detects a truncated record.
-			l.setAccount(trie.Key(leaf), trie.Account{Balance: binary.BigEndian.Uint64(leaf[leafSize-16:]), Nonce: binary.BigEndian.Uint64(leaf[leafSize-8:])})
+			if key, balance := trie.Key(leaf), binary.BigEndian.Uint64(leaf[leafSize-16:]); key == sponsoredCountKey {
+				last.SponsoredCount = balance
+			} else {
+				last = trie.Leaf{Key: key, Account: trie.Account{Balance: balance, Nonce: binary.BigEndian.Uint64(leaf[leafSize-8:])}}
+			}
+			l.setAccount(last.Key, last.Account)
 		}
 		return ctx.Err() == nil
 	})

@@ -212,7 +212,7 @@ func TestStoreReloadsItsAccountsAndStaysBounded(t *testing.T) {
 		for range 25 {
 			header.Number++
 			keys := accountKeys{sender: trie.Key{byte(header.Number % 7)}, recipient: trie.Key{byte(header.Number % 30)}}
-			l.setAccount(keys.sender, trie.Account{Nonce: header.Number})
+			l.setAccount(keys.sender, trie.Account{Nonce: header.Number, SponsoredCount: header.Number % 3})
 			l.setAccount(keys.recipient, trie.Account{Balance: header.Number})
 			requireSuccess(t, store.saveBlock(t.Context(), l, header, []accountKeys{keys}))
 		}

@@ -82,13 +82,18 @@ func (l *ledger) execute(configuration *protocol.Configuration, transfer *protoc
 		if !exists || transfer.Nonce != sender.Nonce || number > transfer.Expiry || sender.Nonce == math.MaxUint64 {
 			return protocol.ResultSkipped, 0
 		}
-		l.setAccount(keys.sender, trie.Account{Balance: sender.Balance, Nonce: sender.Nonce + 1})
+		sender.Nonce++
+		l.setAccount(keys.sender, sender)
 	}
 	payerKey, payer, hasFunds := keys.sender, sender, sender.Balance >= transfer.Amount && sender.Balance-transfer.Amount >= transfer.Fee
 	if kind == protocol.KindSponsored {
 		payerKey = keys.additional
 		payer, _ = l.getAccount(payerKey)
 		hasFunds = sender.Balance >= transfer.Amount && payer.Balance >= transfer.Fee
+		if payer != (trie.Account{}) || transfer.Fee == 0 {
+			payer.SponsoredCount++
+			l.setAccount(payerKey, payer)
+		}
 	}
 	recipient, _ := l.getAccount(keys.recipient)
 	hasRoom := keys.recipient == keys.sender || math.MaxUint64-recipient.Balance >= transfer.Amount

@@ -108,5 +108,5 @@ func readGenesisCheckpoint(chain *protocol.Chain, genesisPath string, address pr
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	return &client.Checkpoint{ChainID: chain.ID, Address: address, TimestampMS: chain.TimestampMS, Balance: account.Balance, Nonce: account.Nonce}, err
+	return &client.Checkpoint{ChainID: chain.ID, Address: address, TimestampMS: chain.TimestampMS, Balance: account.Balance, Nonce: account.Nonce, SponsoredCount: account.SponsoredCount}, err
 }

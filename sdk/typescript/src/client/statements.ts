@@ -2,8 +2,9 @@ import { requireCondition, requireValid } from '../errors.ts';
 import { convertAddressToHex, type Address } from '../protocol/address.ts';
 import { list } from '../protocol/codec.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
-import { AccountCheckpoint, getCheckpoint, haveEqualState, isBeforeRange, isEmptyAccount, isOpenAfter, replayReceipts, type Statement, type StatementRange } from '../protocol/statement.ts';
+import { AccountCheckpoint, getCheckpoint, haveEqualState, isBeforeRange, isOpenAfter, replayReceipts, type Statement, type StatementRange } from '../protocol/statement.ts';
 import { involvesAccount } from '../protocol/transfer.ts';
+import { isEmptyAccount } from '../protocol/trie.ts';
 import { decodeTransactionList, verifyAccountAnswer, verifyReceipt } from './answers.ts';
 import type { ChainReader } from './chain-reader.ts';
 import { getArrayField, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
@@ -112,7 +113,7 @@ export const isSuccessor = ({ chain }: ChainReader): boolean => /[^0]/.test(chai
 
 /** Moves a predecessor's checkpoint to the genesis. Any transfer in between then fails the replay. */
 export async function rebaseCheckpoint({ chain, lineage }: ChainReader, address: Address, checkpoint: AccountCheckpoint): Promise<AccountCheckpoint> {
-  const hasNumbers = [checkpoint.number, checkpoint.balance, checkpoint.nonce].every((value) => typeof value === 'bigint');
+  const hasNumbers = [checkpoint.number, checkpoint.balance, checkpoint.nonce, checkpoint.sponsoredCount ?? 0n].every((value) => typeof value === 'bigint');
   requireCondition(checkpoint.address === address && hasNumbers, 'invalid_argument', `start must be a checkpoint of ${address}, with bigint fields`);
   await lineage.requireAncestor(chain, checkpoint.chainId);
   return checkpoint.chainId === chain.id ? checkpoint : { ...checkpoint, chainId: chain.id, number: 0n };

@@ -4,7 +4,7 @@ import { MAX_U64 } from './codec.ts';
 import { computeTransferId, deriveAddress, hashTagged, TREASURY_ADDRESS } from './hashes.ts';
 import type { Outcome, Result, UnsignedTransfer } from './structures.ts';
 import { deriveFeePayer } from './transfer.ts';
-import { deriveTrieKey, type Account, type Accounts } from './trie.ts';
+import { countsSponsorship, deriveTrieKey, setSponsoredCount, type Account, type Accounts } from './trie.ts';
 
 const EMPTY_ACCOUNT: Account = { balance: 0n, nonce: 0n };
 const TREASURY_TRIE_KEY = deriveTrieKey(TREASURY_ADDRESS);
@@ -25,8 +25,8 @@ const isSkipped = (sender: Account | undefined, transfer: UnsignedTransfer, numb
 
 /** Adds to an account, modulo 2^64. It creates no account for a change of 0. */
 function changeAccount(accounts: Accounts, key: Hex, balanceChange: bigint, nonceChange = 0n): void {
-  const { balance, nonce } = accounts.get(key) ?? EMPTY_ACCOUNT;
-  if (balanceChange !== 0n || nonceChange !== 0n) accounts.set(key, { balance: (balance + balanceChange) & MAX_U64, nonce: (nonce + nonceChange) & MAX_U64 });
+  const { balance, nonce, ...rest } = accounts.get(key) ?? EMPTY_ACCOUNT;
+  if (balanceChange !== 0n || nonceChange !== 0n) accounts.set(key, { balance: (balance + balanceChange) & MAX_U64, nonce: (nonce + nonceChange) & MAX_U64, ...rest });
 }
 
 /** Charges the fee and, if `isAllowed` and the accounts permit it, moves the amount. Nobody receives the fee. */
@@ -60,6 +60,11 @@ export function executeVersion3Transfer(accounts: Accounts, transfer: UnsignedTr
     if (isSkipped(accounts.get(senderKey), transfer, number)) return { result: 'skipped' };
     changeAccount(accounts, senderKey, 0n, 1n);
   }
+  if (transfer.kind === 'sponsored') {
+    const sponsorKey = deriveTrieKey(deriveFeePayer(transfer));
+    const sponsor = accounts.get(sponsorKey) ?? EMPTY_ACCOUNT;
+    if (countsSponsorship(sponsor, transfer.fee)) accounts.set(sponsorKey, setSponsoredCount(sponsor, ((sponsor.sponsoredCount ?? 0n) + 1n) & MAX_U64));
+  }
   const paysTreasury = transfer.recipient === TREASURY_ADDRESS;
   const { result, paidFee } = moveFunds(accounts, transfer, transfer.kind === 'deposit' ? paysTreasury && transfer.amount === bondAmount : !paysTreasury);
   changeAccount(accounts, TREASURY_TRIE_KEY, paidFee);
@@ -67,7 +72,7 @@ export function executeVersion3Transfer(accounts: Accounts, transfer: UnsignedTr
   if (transfer.kind === 'deposit') {
     changeAccount(accounts, TREASURY_TRIE_KEY, 0n, 1n);
     const markerKey = deriveMarkerKey(chainId, transfer);
-    accounts.set(markerKey, { balance: accounts.get(markerKey)?.balance ?? 0n, nonce: accounts.get(TREASURY_TRIE_KEY)?.nonce ?? 0n });
+    accounts.set(markerKey, { ...(accounts.get(markerKey) ?? EMPTY_ACCOUNT), nonce: accounts.get(TREASURY_TRIE_KEY)?.nonce ?? 0n });
   }
   return { result };
 }

@@ -1,18 +1,32 @@
 // The proof that a list of an account's transfers is complete.
 import { requireCondition, requireValid } from '../errors.ts';
-import { hash, struct, u64, type Decoded } from './codec.ts';
+import { hash, struct, u64, type Codec, type Decoded } from './codec.ts';
 import type { VerifiedAccount, VerifiedReceipt } from './receipt.ts';
 import { address } from './structures.ts';
 import { deriveFeePayer } from './transfer.ts';
+import { countsSponsorship, setSponsoredCount, type Account } from './trie.ts';
+
+const CheckpointFields = struct({ chainId: hash, address, number: u64, timestampMs: u64, balance: u64, nonce: u64 });
+/** The bit of an encoded checkpoint's `number` that announces a `sponsoredCount` after the other fields. */
+const SPONSOR_FLAG = 1n << 63n;
 
 /** An account's proved state after a block. It holds no proof, so take one only from trusted storage. */
-export const AccountCheckpoint = struct({ chainId: hash, address, number: u64, timestampMs: u64, balance: u64, nonce: u64 });
-export type AccountCheckpoint = Decoded<typeof AccountCheckpoint>;
+export type AccountCheckpoint = Decoded<typeof CheckpointFields> & Account;
+export const AccountCheckpoint: Codec<AccountCheckpoint> = {
+  read(reader) {
+    const fields = CheckpointFields.read(reader);
+    return fields.number < SPONSOR_FLAG ? fields : { ...fields, number: fields.number - SPONSOR_FLAG, sponsoredCount: u64.read(reader) };
+  },
+  write(parts, checkpoint) {
+    CheckpointFields.write(parts, checkpoint.sponsoredCount ? { ...checkpoint, number: checkpoint.number + SPONSOR_FLAG } : checkpoint);
+    if (checkpoint.sponsoredCount) u64.write(parts, checkpoint.sponsoredCount);
+  },
+};
 
 /** Returns the checkpoint of an account's state after a whole block. */
-export function getCheckpoint({ address, number, balance, nonce, block: { header } }: VerifiedAccount): AccountCheckpoint {
+export function getCheckpoint({ address, number, balance, nonce, sponsoredCount = 0n, block: { header } }: VerifiedAccount): AccountCheckpoint {
   requireValid(number === header.number, 'the account proof is of the state after a bucket, expected the state after a block');
-  return { chainId: header.chainId, address, number, timestampMs: header.timestampMs, balance, nonce };
+  return setSponsoredCount({ chainId: header.chainId, address, number, timestampMs: header.timestampMs, balance, nonce }, sponsoredCount);
 }
 
 /** A transfer with its effect on the account. A transfer to itself has both a `credit` and a `debit`. */
@@ -51,7 +65,6 @@ export interface StatementRange {
   toNumber?: bigint;
 }
 
-type AccountState = Pick<AccountCheckpoint, 'balance' | 'nonce'>;
 type BlockPosition = Pick<AccountCheckpoint, 'number' | 'timestampMs'>;
 
 export const isBeforeRange = ({ number, timestampMs }: BlockPosition, range: StatementRange): boolean => number < (range.fromNumber ?? 0) || timestampMs < (range.fromTimeMs ?? 0);
@@ -60,25 +73,23 @@ const isAfterRange = ({ number, timestampMs }: BlockPosition, range: StatementRa
 /** Reports whether `range` has an upper bound that a block after `end` can still meet. */
 export const isOpenAfter = (end: BlockPosition, range: StatementRange): boolean => (range.toNumber ?? range.toTimeMs) !== undefined && !isAfterRange({ ...end, number: end.number + 1n }, range);
 
-export const haveEqualState = (a: AccountState, b: AccountState): boolean => a.balance === b.balance && a.nonce === b.nonce;
-
-/** Reports whether the account has never received or sent money. */
-export const isEmptyAccount = (state: AccountState): boolean => haveEqualState(state, { balance: 0n, nonce: 0n });
+export const haveEqualState = (a: Account, b: Account): boolean => a.balance === b.balance && a.nonce === b.nonce && (a.sponsoredCount ?? 0n) === (b.sponsoredCount ?? 0n);
 
 /**
- * Applies distinct receipts, oldest first, to `start`. The nonces enumerate the outgoing transfers and every amount is at
- * least 1, so an omitted transfer leaves a difference from `end`, which throws `unexplained_balance`.
+ * Applies distinct receipts, oldest first, to `start`. The nonces enumerate the outgoing transfers, the sponsored ones are counted,
+ * and every amount is at least 1, so an omitted transfer leaves a difference from `end`, which throws `unexplained_balance`.
  */
 export function replayReceipts(start: AccountCheckpoint, end: AccountCheckpoint, receipts: VerifiedReceipt[], range: StatementRange): Statement {
   const statement = applyReceipts(start, end, receipts, range);
-  const { balance, nonce } = statement.end;
+  const { balance, nonce, sponsoredCount = 0n } = statement.end;
+  requireCondition(sponsoredCount === (end.sponsoredCount ?? 0n), 'unexplained_balance', `the transfers after number ${start.number} give a count of ${sponsoredCount} sponsored transfers, expected ${end.sponsoredCount ?? 0n}`);
   requireCondition(haveEqualState(statement.end, end), 'unexplained_balance', `the transfers after number ${start.number} give balance ${balance} and nonce ${nonce}, expected ${end.balance} and ${end.nonce}`);
   return statement;
 }
 
-/** Returns the statement of `receipts`, oldest first, whose `end` has the resulting balance and nonce. */
+/** Returns the statement of `receipts`, oldest first, whose `end` has the resulting state. */
 export function applyReceipts(start: AccountCheckpoint, end: AccountCheckpoint, receipts: VerifiedReceipt[], range: StatementRange): Statement {
-  let { balance, nonce, balance: openingBalance } = start;
+  let { balance, nonce, sponsoredCount = 0n, balance: openingBalance } = start;
   const isRangeOpen = isOpenAfter(end, range);
   let isComplete = !isRangeOpen;
   const entries: StatementEntry[] = [];
@@ -95,6 +106,9 @@ export function applyReceipts(start: AccountCheckpoint, end: AccountCheckpoint, 
     const canFollow = (!isOutgoing || transfer.nonce === nonce) && balance >= debit + paidFee && paidFee === (provedFee ?? paidFee);
     requireCondition(canFollow, 'unexplained_balance', `transfer ${id} cannot follow balance ${balance} and nonce ${nonce}`);
     if (isOutgoing) nonce++;
+    else if (isPayer && countsSponsorship({ balance, nonce, sponsoredCount }, fee)) sponsoredCount++;
+    // No proof shows a transfer whose sponsor was an empty account, so no statement of that account has it.
+    else if (isPayer && transfer.recipient !== start.address) continue;
     balance += credit - debit - paidFee;
     if (isBeforeRange(header, range)) {
       openingBalance = balance;
@@ -103,5 +117,5 @@ export function applyReceipts(start: AccountCheckpoint, end: AccountCheckpoint, 
     isComplete &&= paidFee === fee || provedFee !== undefined;
     if (!isAfterRange(header, range)) entries.push({ ...receipt, credit, debit, paidFee, balance });
   }
-  return { start, end: { ...end, balance, nonce }, openingBalance, closingBalance: entries[entries.length - 1]?.balance ?? openingBalance, entries, incoming: entries.filter(({ credit, debit }) => credit > debit), isComplete, isRangeOpen, hasGap: false };
+  return { start, end: setSponsoredCount({ ...end, balance, nonce }, sponsoredCount), openingBalance, closingBalance: entries[entries.length - 1]?.balance ?? openingBalance, entries, incoming: entries.filter(({ credit, debit }) => credit > debit), isComplete, isRangeOpen, hasGap: false };
 }

@@ -9,7 +9,22 @@ import { hashPair, hashTagged, ZERO_HASH } from './hashes.ts';
 export interface Account {
   balance: bigint;
   nonce: bigint;
+  /** The count of transfers that the account has sponsored. It is absent in place of 0. */
+  sponsoredCount?: bigint;
 }
+
+/** Returns `state` with `sponsoredCount`, or without that field if it is 0. */
+export function setSponsoredCount<T extends Account>(state: T, sponsoredCount: bigint): T {
+  const result: T = { ...state, sponsoredCount };
+  if (sponsoredCount === 0n) delete result.sponsoredCount;
+  return result;
+}
+
+/** Reports whether the account has never received money, or sent or sponsored a transfer. */
+export const isEmptyAccount = ({ balance, nonce, sponsoredCount = 0n }: Account): boolean => (balance | nonce | sponsoredCount) === 0n;
+
+/** Reports whether sponsoring a transfer with `fee`, which is not skipped, raises the account's `sponsoredCount`. */
+export const countsSponsorship = (sponsor: Account, fee: bigint): boolean => fee === 0n || !isEmptyAccount(sponsor);
 
 /** Accounts by trie key. */
 export type Accounts = Map<Hex, Account>;
@@ -38,7 +53,8 @@ export function hashAccounts(accounts: Accounts, keys: Hex[], depth: number): He
   if (keys.length > 1) return hashPair(hashAccounts(accounts, selectChildKeys(keys, depth, 0), depth + 1), hashAccounts(accounts, selectChildKeys(keys, depth, 1), depth + 1));
   const [key] = keys;
   const account = key === undefined ? undefined : accounts.get(key);
-  return key !== undefined && account ? hashTagged('trieLeaf', key, encode(u64, account.balance), encode(u64, account.nonce)) : ZERO_HASH;
+  if (key === undefined || !account) return ZERO_HASH;
+  return hashTagged('trieLeaf', key, encode(u64, account.balance), encode(u64, account.nonce), ...(account.sponsoredCount ? [encode(u64, account.sponsoredCount)] : []));
 }
 
 function hashSubtree(accounts: Accounts, subtree: Subtree, depth: number): Hex {
@@ -47,13 +63,18 @@ function hashSubtree(accounts: Accounts, subtree: Subtree, depth: number): Hex {
   return hashPair(hashSubtree(accounts, subtree.left, depth + 1), hashSubtree(accounts, subtree.right, depth + 1));
 }
 
+/** Precedes the `sponsoredCount` of an account. It is not a minimal varint, so no balance starts with it. */
+const SPONSOR_MARKER = [0x80, 0];
+
 class MultiproofReader {
   readonly accounts: Accounts = new Map();
+  private readonly proof: Uint8Array;
   private readonly data: Reader;
   private readonly tags: Uint8Array;
   private tagIndex = 0;
 
   constructor(proof: Uint8Array) {
+    this.proof = proof;
     this.data = new Reader(proof);
     this.tags = this.data.readBytes(Number(this.readVarint()));
   }
@@ -92,7 +113,11 @@ class MultiproofReader {
   }
 
   private readAccount(key: Hex): void {
-    this.accounts.set(key, { balance: this.readVarint(), nonce: this.readVarint() });
+    const isSponsor = SPONSOR_MARKER.every((byte, index) => this.proof[this.proof.length - this.data.remainingCount + index] === byte);
+    if (isSponsor) this.data.readBytes(SPONSOR_MARKER.length);
+    const sponsoredCount = isSponsor ? this.readVarint() : 0n;
+    requireValid(isSponsor === sponsoredCount > 0n, 'the multiproof has an explicit sponsored_count of 0');
+    this.accounts.set(key, setSponsoredCount({ balance: this.readVarint(), nonce: this.readVarint() }, sponsoredCount));
   }
 
   private readTag(): boolean {

@@ -37,7 +37,7 @@ export function buildTrieProof(accounts: Accounts, key: Hex): Uint8Array {
     const [onlyKey = ''] = keys;
     const account = accounts.get(onlyKey);
     tags += onlyKey === key ? '01' : account ? '001' : '000';
-    if (account) data.push(hexToBytes(onlyKey === key ? '' : onlyKey), encodeVarint(account.balance), encodeVarint(account.nonce));
+    if (account) data.push(hexToBytes(onlyKey === key ? '' : onlyKey), ...(account.sponsoredCount ? [Uint8Array.of(0x80, 0), encodeVarint(account.sponsoredCount)] : []), encodeVarint(account.balance), encodeVarint(account.nonce));
   };
   writeSubtree([...accounts.keys()], 0);
   const tagBytes = Uint8Array.from(tags.match(/.{1,8}/g) ?? [], (bits) => parseInt(bits.padEnd(8, '0'), 2));
