@@ -42,10 +42,10 @@ Counting receipts would let an account collect signatures, and refunds would nee
 No property of an account on the chain separates users from fresh accounts, which cost one transfer to create. So the company lists them.
 Each request syncs once under one lock: 1,060 to 1,110 requests/s from one caller, and 3,280 to 4,140 from 32. Group commit was not needed.
 
-## Open: omitted fees hide credits of the same total
+## Omitted fees hid credits of the same total
 
-A statement is proved by the account's balance and nonce, and a sponsored fee changes the balance without a nonce. Two histories that differ by fees and credits of one total have the same
-proofs at both ends, so **no client can tell them apart under the current state format**, short of reading every block. `notify` does that, and is not affected.
+A statement was proved by the account's balance and nonce, and a sponsored fee changes the balance without a nonce. Two histories that differ by fees and credits of one total have the same
+proofs at both ends, so **no client can tell them apart by those two fields**, short of reading every block. `notify` does that, and is not affected.
 
 | Change of the protocol | Sound | Cost |
 |---|---|---|
@@ -56,7 +56,36 @@ proofs at both ends, so **no client can tell them apart under the current state 
 | A marker that counts the fees | Yes | A fifth path. Every account proof and checkpoint needs the marker of the same block, and checkpoints are a released format |
 | **A third field in the leaf, hashed only if it is not zero** | Yes | The leaf's layout in 43 Go files, snapshots, multiproofs, checkpoints, and the TypeScript, audit and release-check tries |
 
-The last is the right fix, and is not built. It must precede the release of version 3. Until then, a sponsor's account should receive only its own top-ups.
+The last is built, as `sponsored_count`. A replay had found 2 wrong updates of 8,153 without a dishonest endpoint ([wallets-against-a-replay.md](wallets-against-a-replay.md)).
+
+**Rule.** A sponsored transfer that is not skipped raises its sponsor's count, whatever its result and paid fee. The exception is an empty sponsor (balance, nonce and count 0) with a fee above 0.
+That transfer fails and pays nothing, and an inclusion list can force it into a block, so counting it would create accounts without `min_fee`. It changes nothing of the sponsor, and clients leave it out of the sponsor's statement.
+The rule reads the three fields and not the leaf's existence, because a checkpoint has only those.
+
+**Safety.** A client replays a set of distinct, proved transfers between two proved states, and requires the end state.
+
+1. An account that is empty has been so since the genesis: only its own transfer or fee lowers its balance, and each raises the nonce or the count. So the replay of any subset is empty there too, and counts no transfer that the chain did not.
+2. Equal counts therefore mean that the set has every counted transfer, and consecutive nonces that it has every outgoing one.
+3. All debits are then known, and on version 3 each is proved exactly. Every credit is at least 1, so equal balances mean that the set has every credit.
+
+A watch that derives earlier states backwards (a backlog, a first position) lowers a count that is above 0. An omission can only leave that count too high, and the forward replay of the older part then fails.
+
+**Encodings.** A count of 0 is in no hash or encoding, so versions 1 and 2 keep their bytes, a migration changes no leaf, and an account that never sponsors pays nothing.
+
+| Where | Encoding of a count above 0 | Why it is unambiguous |
+|---|---|---|
+| Leaf hash | 8 more bytes | Preimages have 49, 57 or 64 bytes |
+| Multiproof | `80 00` and a varint, before the balance | `80 00` is not a minimal varint. An explicit 0 is refused |
+| Snapshot chunk | A second record with the same key | A repeated key was invalid |
+| A node's memory | The nonce 2^64 - 1, and the account in a map | Accounts with that nonce are in the map too. A field would cost 8 of 111 bytes for every account |
+| TypeScript checkpoint | The top bit of `number`, and 8 more bytes | Stored lists of checkpoints have no version |
+| `wallet watch` position | 8 more bytes | Its length |
+
+Verifiers accept the longer leaf under any version's root. Before version 3, only a root that an invalid bucket made up can hold one, and the first invalid bucket of a block starts from a true root, so its fraud proof is unchanged.
+
+**Failed incoming transfers are not counted.** Anyone could then change any account's leaf, and so stop a program that stores only a checkpoint's balance and nonce. It also would not cover a new address without creating it.
+
+The simulation's ledger has the rule, with a mutation for the count and one for the exception. The model has no accounts.
 
 ## The cost of a sponsor
 

@@ -21,7 +21,7 @@ Every confirmed payment was in its block, every block conserved the supply, and 
 - **Gateways stalled for up to 11 s at epoch boundaries and starts.** Half of their requests for an epoch's state named a host's member handle, the answer had the upstream's handle and was dropped, and each timeout doubled the next.
   They now ask only upstreams' handles. A ready gateway's lag, polled every 100 ms, reached 1.7 to 1.9 s in 8 of 19 phases before, and at most 0.5 s after, also with 1,500 transfers/s during their start.
   This needs a second epoch, so it does not explain the late gateways of [gateways-under-faults.md](gateways-under-faults.md), which did not recur with 2,000 accounts.
-- **The two wrong updates** were of a sponsor's watch after the gateways were wiped. They lacked sponsored fees of 0, because a page that starts late is accepted if it explains the balance. That is the known bug of omitted sponsored fees, which therefore needs no dishonest endpoint. It stays open.
+- **The two wrong updates** were of a sponsor's watch after the gateways were wiped. They lacked sponsored fees of 0, because a page that starts late is accepted if it explains the balance. The bug of omitted sponsored fees therefore needed no dishonest endpoint. The leaf now [counts them](sponsored-fees.md#omitted-fees-hid-credits-of-the-same-total).
 - **A block's JSON lacked the sponsor and a failure's paid fee**, so it could not be replayed. It now has both.
 - **Idle connections still refused `/healthz` for a second after a burst.** They now yield at once while they hold over half of the slots.
 - **A TypeScript wallet that lost its store needed 7 to 28 s for its next payment**, during further faults. In the first run, seven wallets shared one thread, and three had not read their histories when it ended. The likely cause is one certificate for each payment, verified in JavaScript.
