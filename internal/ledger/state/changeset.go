@@ -1,6 +1,10 @@
 package state
 
-import "github.com/sitarapay/bucketchain/protocol/trie"
+import (
+	"sync"
+
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
 
 // ChangeSet holds the node writes of an executed block, with their hashes. It applies only to the State that made it,
 // directly after the block's parent. To discard a block and its descendants, drop their change sets.
@@ -27,12 +31,38 @@ type version struct {
 // patch holds the writes to one subtree. Its new nodes are numbered from firstBranch and firstLeaf as if no other
 // patch added any, and relocate adds the offsets.
 type patch struct {
+	patchWrites
 	root                         subtreeRoot
-	branches                     []branchWrite
-	leaves                       []leafWrite
 	firstBranch, firstLeaf       nodeID
 	newBranchCount, newLeafCount uint32
 	branchOffset, leafOffset     uint32
+}
+
+type patchWrites struct {
+	branches []branchWrite
+	leaves   []leafWrite
+}
+
+// spareWrites holds the *patchWrites of committed change sets, which take as much memory as a block's payloads.
+var spareWrites sync.Pool
+
+// allocateWrites returns empty writes with at least these capacities. It drops the memory of a far larger block.
+func allocateWrites(branchCount, leafCount int) patchWrites {
+	spare, _ := spareWrites.Get().(*patchWrites)
+	if spare != nil && cap(spare.branches) >= branchCount && cap(spare.branches) <= 4*branchCount && cap(spare.leaves) >= leafCount {
+		return patchWrites{spare.branches[:0], spare.leaves[:0]}
+	}
+	// The margin lets the memory fit another partition.
+	return patchWrites{make([]branchWrite, 0, branchCount+branchCount/8), make([]leafWrite, 0, leafCount+leafCount/8)}
+}
+
+// releaseWrites needs the state's write lock, and c must be committed. From then on newReader reads the tree in place of c.
+func (c *ChangeSet) releaseWrites() {
+	// The last patch is not from allocateWrites.
+	for index := range len(c.patches) - 1 {
+		spareWrites.Put(new(c.patches[index].patchWrites))
+	}
+	c.patches = nil
 }
 
 type subtreeRoot struct {
@@ -67,7 +97,7 @@ func (p *patch) relocate(id nodeID) nodeID {
 func (c *ChangeSet) setPatch(index int, o *overlay, keyCount int) {
 	// A branch has two children, and only a proven key's account can change.
 	p := patch{
-		branches: make([]branchWrite, 0, len(o.nodes)/2), leaves: make([]leafWrite, 0, min(len(o.leaves), keyCount+keyCount/8)),
+		patchWrites: allocateWrites(len(o.nodes)/2, min(len(o.leaves), keyCount+keyCount/8)),
 		firstBranch: makeBranchID(c.base.branchCount), firstLeaf: makeLeafID(c.base.leafCount),
 	}
 	p.root.nodeRef, p.root.accountCount = p.addNode(o, &o.nodes[0], uint16(index))

@@ -30,6 +30,7 @@ func (s *State) Commit(changes *ChangeSet) error {
 	parallel.Run(getWorkerCount(leafCount), len(changes.patches), func(index int) { changes.patches[index].apply(s.tree) })
 	s.deposits.applyChanges(&changes.deposits)
 	s.tree.root, s.version, changes.parent = changes.root.id, changes.result, nil
+	changes.releaseWrites()
 	return nil
 }
 

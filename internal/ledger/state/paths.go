@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 
 	"github.com/sitarapay/bucketchain/protocol/trie"
@@ -42,10 +43,23 @@ type pathLoader struct {
 	refs, nextRefs     []nodeRef
 }
 
+// reset empties the paths, and allocates their expected size at once. Growth by append would allocate five times that
+// in the first large block.
+func (p *paths) reset(r *reader, root nodeRef) {
+	nodeCount := 1
+	if root.id.isBranch() && len(p.keys) > 0 {
+		// A key has about this many branches below those that it shares, each with two children.
+		branchCount := math.Log2(1+float64(r.getBranch(root).accountCount)/float64(len(p.keys))) + 1.5
+		nodeCount = int(2 * branchCount * float64(min(len(p.keys), int(r.getBranch(root).accountCount))))
+	}
+	p.nodes, p.hashes = slices.Grow(p.nodes[:0], nodeCount), slices.Grow(p.hashes[:0], nodeCount)
+	p.leaves = slices.Grow(p.leaves[:0], min(nodeCount, 2*len(p.keys)))
+}
+
 // load copies the paths from the subtree root at depth.
 // It goes level by level, so that the cache misses of one level overlap.
 func (p *paths) load(r *reader, root nodeRef, depth int, l *pathLoader) {
-	p.nodes, p.leaves, p.hashes = p.nodes[:0], p.leaves[:0], p.hashes[:0]
+	p.reset(r, root)
 	clear(p.slots)
 	l.refs, l.ranges = append(l.refs[:0], root), append(l.ranges[:0], keyRange{end: int32(len(p.keys))})
 	for ; len(l.refs) > 0; depth++ {

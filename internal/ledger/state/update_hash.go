@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
@@ -21,7 +23,8 @@ type bucketMark struct {
 func (u *update) hashPartitions(number uint64) *ChangeSet {
 	return u.makeChangeSet(number, func(w *worker, index int) {
 		o, p := &w.overlay, &u.partitions[index]
-		w.marks, p.proofs = w.marks[:0], p.proofs[:0]
+		// The fragments take about three quarters of the loaded hashes' size.
+		w.marks, p.proofs = w.marks[:0], slices.Grow(p.proofs[:0], len(p.hashes)*len(trie.Hash{})*3/4)
 		for i := range u.buckets {
 			o.update(u.buckets[i].getPartition(index))
 			p.proofs, u.buckets[i].outputs[index].fragment = o.proof.AppendFragment(p.proofs)

@@ -21,17 +21,27 @@ func (s *State) NewView(changes *ChangeSet) View { return View{s, changes} }
 
 // GetAccounts returns the account at each address. A stale view has no accounts.
 func (v View) GetAccounts(addresses []protocol.Address) []trie.Slot {
-	keys, slots := make([]trie.Key, len(addresses)), make([]trie.Slot, len(addresses))
-	_ = parallel.RunChunks(len(keys), 4096, func(start, end int) error {
-		copy(keys[start:], protocol.ComputeTrieKeys(addresses[start:end]))
-		return nil
-	})
+	keys, slots := computeTrieKeys(addresses), make([]trie.Slot, len(addresses))
 	v.state.mutex.RLock()
 	defer v.state.mutex.RUnlock()
 	if r, err := v.newReader(); err == nil {
 		r.findSlots(keys, slots)
 	}
 	return slots
+}
+
+// computeTrieKeys is protocol.ComputeTrieKeys, on all cores if there are many addresses.
+func computeTrieKeys(addresses []protocol.Address) []trie.Key {
+	const chunkSize = 4096
+	if len(addresses) <= chunkSize {
+		return protocol.ComputeTrieKeys(addresses)
+	}
+	keys := make([]trie.Key, len(addresses))
+	_ = parallel.RunChunks(len(keys), chunkSize, func(start, end int) error {
+		copy(keys[start:], protocol.ComputeTrieKeys(addresses[start:end]))
+		return nil
+	})
+	return keys
 }
 
 // reader reads a tree through uncommitted change sets. It is valid while the state stays locked.
