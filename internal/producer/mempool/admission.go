@@ -172,17 +172,24 @@ func (p *Pool) prefetchIndexes(entry *Entry) {
 	prefetch.Load(p.getRecipientCounter(entry.Transfer.Recipient))
 }
 
-// prefetchInsertions starts to load what addChunk reads for the first prefetchWidth of entries.
-func (p *Pool) prefetchInsertions(entries []*Entry) {
+// prefetchInsertions starts to load what addChunk reads for the first prefetchWidth of entries, whose senders have accounts.
+func (p *Pool) prefetchInsertions(entries []*Entry, accounts []trie.Slot) {
 	var buffer [prefetchWidth]*senderQueue
 	queues := buffer[:min(prefetchWidth, len(entries))]
 	p.senders.findValues(queues, func(i int) protocol.Address { return entries[i].Sender })
+	// Between a commit and the end of its Finalize, addChunk releases the final transfers of its senders.
+	var accountBuffer [prefetchWidth]trie.Slot
+	outdatedCount := 0
 	for i, queue := range queues {
 		if p.prefetchIndexes(entries[i]); queue != nil {
 			prefetch.Load(&p.summaries[queue.summaryIndex])
 			prefetch.Load(&queue.entries[len(queue.entries)-1])
+			if accounts[i].Nonce > queue.account.Nonce {
+				queues[outdatedCount], accountBuffer[outdatedCount], outdatedCount = queue, accounts[i], outdatedCount+1
+			}
 		}
 	}
+	p.prefetchReleases(queues[:outdatedCount], accountBuffer[:])
 }
 
 // addEntries adds the entries whose element of errs is nil, or sets that element. It ignores the backlog limit, so that
@@ -203,7 +210,7 @@ func (p *Pool) addChunk(entries []*Entry, accounts []trie.Slot, finalNumber uint
 	}
 	for i, entry := range entries {
 		if i%prefetchWidth == 0 {
-			p.prefetchInsertions(entries[i:])
+			p.prefetchInsertions(entries[i:], accounts[i:])
 		}
 		if errs[i] != nil {
 			continue

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,19 +47,26 @@ func BenchmarkBlock(b *testing.B) {
 				run()
 				durations[name] += time.Since(start)
 			}
-			for number := uint64(1); b.Loop(); number++ {
-				for pool.GetStats().ExecutableCount < size.pendingCount {
-					transfers := make([]protocol.Transfer, 250)
-					for i := range transfers {
-						sender := int(float64(len(leaves)) * math.Pow(0.05+0.95*random.Float64(), 5))
-						transfers[i] = makeTransfer(sender, random.IntN(len(leaves)), nonces[sender])
-						nonces[sender]++
-					}
+			admitTransfers := func(count int) {
+				transfers := make([]protocol.Transfer, count)
+				for i := range transfers {
+					sender := int(float64(len(leaves)) * math.Pow(0.05+0.95*random.Float64(), 5))
+					transfers[i] = makeTransfer(sender, random.IntN(len(leaves)), nonces[sender])
+					nonces[sender]++
+				}
+				// Transfers arrive through several producers, so a sender's nonces are out of order.
+				random.Shuffle(len(transfers), func(i, j int) { transfers[i], transfers[j] = transfers[j], transfers[i] })
+				for chunk := range slices.Chunk(transfers, 250) {
 					var batch []*Entry
-					measureStep("hash", func() { batch = NewEntries(protocol.Hash{1}, transfers) })
+					measureStep("hash", func() { batch = NewEntries(protocol.Hash{1}, chunk) })
 					measureStep("admit", func() {
 						pool.Admit(batch, Forwarded, func(transfers []*protocol.Transfer) []error { return make([]error, len(transfers)) })
 					})
+				}
+			}
+			for number := uint64(1); b.Loop(); number++ {
+				for pool.GetStats().ExecutableCount < size.pendingCount {
+					admitTransfers(min(size.pendingCount, 5000))
 				}
 				var selected []*Entry
 				measureStep("select", func() { selected = pool.Select(view, number, size.limit, nil) })
@@ -69,6 +77,8 @@ func BenchmarkBlock(b *testing.B) {
 				if execution, err := accounts.Execute(block); err != nil || accounts.Commit(execution.Changes) != nil {
 					b.Fatalf("block %d was not committed: %v", number, err)
 				}
+				// A producer admits transfers between a commit and the end of its Finalize.
+				admitTransfers(size.limit / 8)
 				measureStep("finalize", func() { pool.Finalize(Head{Number: number}, block.Transfers) })
 			}
 			for name, duration := range durations {

@@ -38,7 +38,7 @@ func (q *senderQueue) getUsage(account trie.Slot) senderUsage {
 		r.Balance += max(account.Balance, q.account.Balance) - q.account.Balance
 	} else if account.Nonce > q.account.Nonce { // only between a commit and its Finalize
 		index, _ := q.findNonce(account.Nonce)
-		for r = newRun(account); index < len(q.entries) && r.canAppend(&q.entries[index].Transfer); index++ {
+		for r = newRun(account); q.canAppendEntry(&r, index); index++ {
 			r.appendTransfer(&q.entries[index].Transfer)
 		}
 	}

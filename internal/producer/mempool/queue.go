@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/sitarapay/bucketchain/internal/platform/prefetch"
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
 )
@@ -65,6 +66,8 @@ func (r *run) appendListed(listed []*protocol.Transfer, number uint64) {
 // pooledEntry is the mutable part of a pooled transfer.
 type pooledEntry struct {
 	*Entry
+	// nonce repeats Transfer.Nonce, so that a search loads no entry.
+	nonce uint64
 	// sequence numbers the entries in order of arrival.
 	sequence uint64
 	// feeLevel is the level at which an executable entry counts in Pool.executableCounts.
@@ -128,12 +131,24 @@ func (q *senderQueue) findNonce(nonce uint64) (int, *Entry) {
 		index = int(nonce - q.account.Nonce)
 	} else {
 		waiting := q.entries[index:]
-		index += sort.Search(len(waiting), func(i int) bool { return waiting[i].Transfer.Nonce >= nonce })
+		index += sort.Search(len(waiting), func(i int) bool { return waiting[i].nonce >= nonce })
 	}
-	if index == len(q.entries) || q.entries[index].Transfer.Nonce != nonce {
+	if index == len(q.entries) || q.entries[index].nonce != nonce {
 		return index, nil
 	}
 	return index, q.entries[index].Entry
+}
+
+// canAppendEntry reports whether the queue has an entry at index that can follow r. It prefetches a later entry, for a caller that walks the queue.
+func (q *senderQueue) canAppendEntry(r *run, index int) bool {
+	const prefetchDistance = 8
+	if index == len(q.entries) || q.entries[index].nonce != r.Nonce {
+		return false
+	}
+	if index+prefetchDistance < len(q.entries) {
+		prefetch.Load(&q.entries[index+prefetchDistance].Transfer)
+	}
+	return r.canPay(&q.entries[index].Transfer)
 }
 
 func (q *senderQueue) hasNonce(nonce uint64) bool {
@@ -178,7 +193,7 @@ func (p *Pool) insertEntry(queue *senderQueue, entry *Entry, origin Origin) {
 	p.waitingCount++
 	p.nextSequence++
 	index, _ := queue.findNonce(entry.Transfer.Nonce)
-	queue.entries = slices.Insert(queue.entries, index, pooledEntry{Entry: entry, sequence: p.nextSequence, waitingSince: p.head, origin: origin})
+	queue.entries = slices.Insert(queue.entries, index, pooledEntry{Entry: entry, nonce: entry.Transfer.Nonce, sequence: p.nextSequence, waitingSince: p.head, origin: origin})
 	p.extendRun(queue)
 	p.summaries[queue.summaryIndex].includeEntry(&queue.entries[index])
 }
@@ -222,7 +237,7 @@ func (p *Pool) markWaiting(entry *pooledEntry) {
 // extendRun classifies the entries after the queue's executable run, and restores the pool's invariants for the queue.
 func (p *Pool) extendRun(queue *senderQueue) {
 	r, summary := &queue.executable, &p.summaries[queue.summaryIndex]
-	for r.length < len(queue.entries) && r.canAppend(&queue.entries[r.length].Transfer) {
+	for queue.canAppendEntry(r, r.length) {
 		entry := &queue.entries[r.length]
 		r.appendTransfer(&entry.Transfer)
 		summary.feeLevel = getFeeLevel(r.fee)
