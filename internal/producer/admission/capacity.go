@@ -41,6 +41,10 @@ type capacityEstimator struct {
 	drain            drainMeter
 	// maxCapacity is what the full blocks of one period hold.
 	maxCapacity int
+	// declaredCapacity is 0 unless max_block_transactions is above its default. That limit then states that the chain carries
+	// a full block in each interval, at most once a second. It counts as proven whenever assumedRate applies, and a proof
+	// lasts until a stage takes two periods (journal/declared-capacity.md).
+	declaredCapacity int
 
 	capacity int
 	// upperBound is that of the last block, and provenCapacity is its lower bound within its parent's upper bound.
@@ -55,12 +59,25 @@ type capacityEstimator struct {
 // newCapacityEstimator takes the most transfers that fit in a block.
 func newCapacityEstimator(parameters *protocol.Parameters, fullBlockSize int) capacityEstimator {
 	e := capacityEstimator{interval: parameters.BlockInterval(), period: max(parameters.BlockInterval(), minPeriod), depth: int(parameters.GetDepth())}
-	e.capacity, e.drain = e.getAssumedCapacity(), drainMeter{targetDelay: time.Duration(e.depth+1) * e.period, minLimit: (e.depth + 1) * minCapacity, depth: e.depth}
+	e.drain = drainMeter{targetDelay: time.Duration(e.depth+1) * e.period, minLimit: (e.depth + 1) * minCapacity, depth: e.depth}
+	if parameters.MaxBlockTransactions > protocol.MaxBlockTransactionsLimit {
+		e.declaredCapacity = int(float64(fullBlockSize) * e.period.Seconds() / max(e.interval, time.Second).Seconds())
+		// Blocks of that size are in flight for nearly the whole target delay, which would leave no transfers for the next one.
+		e.drain.targetDelay += e.period
+	}
+	e.resetCapacity()
 	e.maxCapacity = max(int(float64(fullBlockSize)*e.period.Seconds()/e.interval.Seconds()), minCapacity)
 	return e
 }
 
-func (e *capacityEstimator) getAssumedCapacity() int { return int(assumedRate * e.period.Seconds()) }
+func (e *capacityEstimator) getAssumedCapacity() int {
+	return max(int(assumedRate*e.period.Seconds()), e.declaredCapacity)
+}
+
+// resetCapacity returns to the estimate of a chain without measurements.
+func (e *capacityEstimator) resetCapacity() {
+	e.capacity, e.provenCapacity = e.getAssumedCapacity(), max(e.provenCapacity, float64(e.declaredCapacity))
+}
 
 // computeStageTime returns the time for which a block occupied its slowest stage. The wait for the previous block to
 // leave a stage does not count.
@@ -104,10 +121,15 @@ func (e *capacityEstimator) observeBlock(transferCount int, times BlockTimes, co
 	if !math.IsInf(upperBound, 1) {
 		e.boundTime = commitTime
 	} else if commitTime.Sub(e.boundTime) >= boundLifetime {
-		e.capacity = e.getAssumedCapacity()
+		e.resetCapacity()
 	}
 	e.applyUpperBound(upperBound)
-	e.provenCapacity, e.upperBound = min(lowerBound, e.upperBound), upperBound
+	proof := min(lowerBound, e.upperBound)
+	if e.declaredCapacity > 0 && e.stageTime <= 2*e.period {
+		// A short stall delays a small block as much as a large one, so smaller blocks would only lower the rate.
+		proof = max(proof, e.provenCapacity)
+	}
+	e.provenCapacity, e.upperBound = proof, upperBound
 	e.capacity = max(e.capacity, int(e.provenCapacity))
 }
 

@@ -21,7 +21,8 @@ type networkModel struct {
 	ordering, certification stageCost
 	latency                 time.Duration
 	// handover follows ordering, and is in no stage that the estimator sees.
-	handover stageCost
+	handover      stageCost
+	fullBlockSize int
 
 	now, nextBuildTime, certificationEnd time.Duration
 	inFlight                             []modelBlock
@@ -42,7 +43,18 @@ type modelResult struct {
 
 func newNetworkModel(interval time.Duration, depth int, latency, transferDuration time.Duration) *networkModel {
 	parameters := protocol.Parameters{BlockIntervalMS: uint32(interval.Milliseconds()), PipelineDepth: uint32(depth)}
-	return &networkModel{capacityEstimator: newCapacityEstimator(&parameters, protocol.MaxBlockTransactionsLimit), latency: latency, certification: stageCost{0, transferDuration}}
+	return &networkModel{
+		capacityEstimator: newCapacityEstimator(&parameters, protocol.MaxBlockTransactionsLimit), fullBlockSize: protocol.MaxBlockTransactionsLimit,
+		latency: latency, certification: stageCost{0, transferDuration},
+	}
+}
+
+// newLargeBlockModel has a max_block_transactions of 262,144, and takes transferDuration to certify a transfer.
+func newLargeBlockModel(transferDuration time.Duration) *networkModel {
+	m := newNetworkModel(time.Second, 2, 100*time.Millisecond, transferDuration)
+	m.fullBlockSize, m.ordering = 1<<18, stageCost{50 * time.Millisecond, 2 * time.Microsecond}
+	m.capacityEstimator = newCapacityEstimator(&protocol.Parameters{BlockIntervalMS: 1000, PipelineDepth: 2, MaxBlockTransactions: 1 << 18}, m.fullBlockSize)
+	return m
 }
 
 // offerLoad submits rate transfers a second for duration. A refused transfer is not sent again.
@@ -63,7 +75,7 @@ func (m *networkModel) offerLoad(rate int, duration time.Duration) (result model
 			for _, parent := range m.inFlight {
 				m.observeOrdering(parent.count, parent.ordered-parent.start)
 			}
-			count := min(m.queuedCount, m.getBlockLimit(m.pendingCount, 0), protocol.MaxBlockTransactionsLimit)
+			count := min(m.queuedCount, m.getBlockLimit(m.pendingCount, 0), m.fullBlockSize)
 			ordered := m.now + m.ordering.getDuration(count)
 			m.queuedCount, m.nextBuildTime = m.queuedCount-count, max(m.now+m.interval, ordered+m.handover.getDuration(count))
 			m.certificationEnd = max(m.certificationEnd, ordered) + m.certification.getDuration(count)
@@ -213,5 +225,40 @@ func TestRetryDelayEndsAtTheNextExpectedCommit(t *testing.T) {
 func TestIncomingTransfersDiscountFaultyProducers(t *testing.T) {
 	if count := countIncomingTransfers([]int{60_000, 0, 100, 60_000, 200, 300, 0, 0}, 2); count != 1200 {
 		t.Errorf("count is %d, expected 1200", count)
+	}
+}
+
+func TestChainWithLargeBlocksPostponesNothingOfAFirstPeak(t *testing.T) {
+	for _, idleDuration := range []time.Duration{0, 5 * time.Second, 3 * boundLifetime} {
+		m := newLargeBlockModel(3500 * time.Nanosecond)
+		m.offerLoad(0, idleDuration)
+		if limit := m.getBlockLimit(100_000, 50_000); limit != m.fullBlockSize {
+			t.Errorf("after %s: the block limit is %d while verification lags, expected %d", idleDuration, limit, m.fullBlockSize)
+		}
+		if result := m.offerLoad(200_000, 2*boundLifetime); result.refusedCount+result.maxLeftCount > 0 {
+			t.Errorf("after %s: result is %+v, expected no refused or postponed transfer", idleDuration, result)
+		}
+	}
+}
+
+func TestChainWithLargeBlocksRefusesNothingWhileOrderingStalls(t *testing.T) {
+	m := newLargeBlockModel(3500 * time.Nanosecond)
+	for range 10 {
+		for _, stall := range []time.Duration{0, 900 * time.Millisecond} {
+			m.ordering.fixed = stall
+			if result := m.offerLoad(150_000, 3*time.Second); result.refusedCount > 0 {
+				t.Fatalf("result is %+v with a stall of %s in each block, expected no refusal", result, stall)
+			}
+		}
+	}
+}
+
+func TestSlowChainRefutesItsDeclaredCapacity(t *testing.T) {
+	const peakRate = 40_000
+	m := newLargeBlockModel(time.Second / peakRate)
+	m.offerLoad(200_000, 30*time.Second)
+	result := m.offerLoad(200_000, time.Minute)
+	if limit := m.getBacklogLimit(m.pendingCount, 0); result.finalCount < 54*peakRate || result.maxDuration > 2500*time.Millisecond || limit > 4*peakRate {
+		t.Errorf("result is %+v with a backlog limit of %d, expected 90%% of %d/s, blocks within 2.5 s and a limit of at most 4 s", result, limit, peakRate)
 	}
 }

@@ -1,0 +1,39 @@
+# A declared capacity
+
+## Problem
+
+With 160,000 to 200,000/s offered to 8-core producers that lost 13 to 25% of their CPU time to the hypervisor, blocks came every second and held only 84,000 to 101,000 transfers.
+A first load was always the worst ([where-the-time-goes.md](where-the-time-goes.md)). Wrong guess: page faults on memory that the machine had never touched. Touching 7 GB beforehand gained nothing.
+
+Each producer's recorded stage times were then replayed through the [capacity estimator](admission-by-delay.md). Its limit matched the size of most blocks within 3%, so it set the rate:
+
+- A first load starts at the assumed 80,000, or at 10,000 if verification lags for a moment, and needs four to six blocks to double. The backlog limit is three blocks, so refusals begin in the third second, and each opens a nonce gap.
+- Ordering took 280 to 1,870 ms almost regardless of the block's size. The estimator allows a fixed cost of 300 ms, so it read each stall as a low capacity. One late block of 46,000 after one of 139,000 cut the next three to 82,000.
+- The backlog includes the two blocks in flight, so a lower limit leaves the next block nothing. One block had 46,218 transfers with 265,486 in flight.
+
+## Options
+
+A throwaway model ran eight real estimators on stage times with random slowdowns, fitted so that it carries 100,000 of 160,000/s as the real runs roughly did. It has no nonce gaps or resends, so it understates the cost of a refusal.
+Each figure is the mean of 100 seeds, with `max_block_transactions` of 262,144. The first rows have milder noise, and their baseline is 126,300.
+
+| Option | Final a second of 160,000 | Verdict |
+|---|---|---|
+| The highest proof of the last 4 or 8 blocks | 128,900; 129,500 | Little gain |
+| A full block as the assumed capacity | 130,400 | The first stall undoes it |
+| Only a late block of at least half the proven size refutes a proof | 101,900 of a baseline of 100,000 | Rejected: a flood after a peak would start with a long block on every chain |
+| No limit below a full block | 145,000 | A chain of 41,000/s then had blocks every 3.9 s |
+| A full block counts as proven, until a stage takes two periods | 127,800 | Kept |
+| **The same, and the final rate bounds the backlog at one more period** | 134,500 | Chosen |
+
+No measurement tells a sustainable step from a flood before its first blocks. But 200,000/s needs a `max_block_transactions` above the default, and whoever sets that knows the machines.
+So only such a chain gets the new rule, and every other one behaves as before.
+
+| Model | Before: refused; p99 from admission to certificate | After |
+|---|---|---|
+| Quiet machines, 200,000/s for 60 s | 0.9%; 2.63 s | None; 2.31 s |
+| Stalls, 120,000/s for 60 s | 18%; 4.05 s | 5%; 4.37 s |
+| Stalls, 160,000/s for 20 s | 35%; 4.30 s | 13%; 4.79 s |
+| Stalls, 100 ms blocks, 120,000/s for 20 s | 30%; 3.32 s | 9%; 3.63 s |
+| A chain of 41,000/s with that limit, flooded for 30 s | Longest gap between blocks 3.7 s; 6.4 s | **7.9 s; 16.8 s** |
+
+The last row is the cost of a limit that the machines cannot carry: the first blocks of a flood are long, and their backlog drains slowly.
