@@ -10,6 +10,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Runs on 100, 300 and 1,000 machines](separate-machines.md)
 - [Throughput](throughput.md)
 - [What a transfer costs](transfer-cost.md)
+- [A declared capacity](declared-capacity.md)
 - [Memory and garbage collection](memory.md)
 - [Generating the load of phones](phone-load.md)
 

@@ -5,10 +5,10 @@
 With 160,000 to 200,000/s offered to 8-core producers that lost 13 to 25% of their CPU time to the hypervisor, blocks came every second and held only 84,000 to 101,000 transfers.
 A first load was always the worst ([where-the-time-goes.md](where-the-time-goes.md)). Wrong guess: page faults on memory that the machine had never touched. Touching 7 GB beforehand gained nothing.
 
-Each producer's recorded stage times were then replayed through the [capacity estimator](admission-by-delay.md). Its limit matched the size of most blocks within 3%, so it set the rate:
+Each producer's recorded stage times were then replayed through the [capacity estimator](admission-by-delay.md). Its limit matched the size of about half of the blocks within 3%, and most others were smaller:
 
 - A first load starts at the assumed 80,000, or at 10,000 if verification lags for a moment, and needs four to six blocks to double. The backlog limit is three blocks, so refusals begin in the third second, and each opens a nonce gap.
-- Ordering took 280 to 1,870 ms almost regardless of the block's size. The estimator allows a fixed cost of 300 ms, so it read each stall as a low capacity. One late block of 46,000 after one of 139,000 cut the next three to 82,000.
+- Ordering took 280 to 1,870 ms almost regardless of the block's size. The estimator allows a fixed cost of 300 ms, so it read each stall as a low capacity. Two late blocks, of 46,000 and 139,000, cut the next three to about 82,000.
 - The backlog includes the two blocks in flight, so a lower limit leaves the next block nothing. One block had 46,218 transfers with 265,486 in flight.
 
 ## Options
