@@ -149,13 +149,11 @@ func runPlantedBugs(t *testing.T, bugs []plantedBug, depth int, flags ...string)
 				"-seeds", fmt.Sprint(plantedSeedCount), "-max-failures", "1", "-pipeline-depth", fmt.Sprint(depth))
 			command.Args = append(command.Args, flags...)
 			output, err := command.CombinedOutput()
-			// Seeds run concurrently, so the order of their violations depends on the scheduler.
-			matches := violationPattern.FindAllStringSubmatch(string(output), -1)
-			index := slices.IndexFunc(matches, func(match []string) bool { return slices.Contains(bug.promises, Promise(match[1])) })
-			if err == nil || index < 0 {
+			match := violationPattern.FindStringSubmatch(string(output))
+			if err == nil || match == nil || !slices.Contains(bug.promises, Promise(match[1])) {
 				t.Fatalf("expected a violation of one of %v within %d seeds; go test gave error %v and:\n%s", bug.promises, plantedSeedCount, err, output)
 			}
-			t.Logf("%.150s", matches[index][0])
+			t.Logf("%.150s", match[0])
 		})
 	}
 }

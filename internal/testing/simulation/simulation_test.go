@@ -107,11 +107,12 @@ func (s *summary) String() string {
 	return text.String()
 }
 
-// runSeeds runs seeds in ascending order on every core, and reports each failure as it happens.
+// runSeeds runs seeds in ascending order on every core, and then reports the failures in that order.
 func runSeeds(t *testing.T, first, count uint64, run func(seed uint64) Result) *summary {
 	total := &summary{coverage: Coverage{}, seedCoverage: Coverage{}}
 	var startedCount atomic.Uint64
 	var workers sync.WaitGroup
+	violations := make([]*Violation, count)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for {
@@ -120,9 +121,7 @@ func runSeeds(t *testing.T, first, count uint64, run func(seed uint64) Result) *
 					return
 				}
 				result := run(first + offset)
-				if result.Violation != nil {
-					t.Errorf("seed %d: %v", first+offset, result.Violation)
-				}
+				violations[offset] = result.Violation
 				if !total.add(first+offset, result) {
 					return
 				}
@@ -130,6 +129,12 @@ func runSeeds(t *testing.T, first, count uint64, run func(seed uint64) Result) *
 		})
 	}
 	workers.Wait()
+	// Seeds start in ascending order and all finish, so the first report is of the lowest failing seed under any scheduling.
+	for offset, violation := range violations {
+		if violation != nil {
+			t.Errorf("seed %d: %v", first+uint64(offset), violation)
+		}
+	}
 	return total
 }
 
