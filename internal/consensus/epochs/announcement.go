@@ -20,7 +20,7 @@ type Verdict uint8
 const (
 	// Accepted allows a prevote or a vote.
 	Accepted Verdict = iota
-	// Undecided means that the node is fetching the announced record. OnChange runs once it has arrived.
+	// Undecided means that the node is fetching the announced record, or a producer its update. OnChange runs once it has arrived.
 	Undecided
 	// Refused is final.
 	Refused
@@ -75,6 +75,16 @@ func (f *Follower) CheckAnnouncement(header, parent *protocol.Header) Verdict {
 	return Refused
 }
 
+// CheckProposedAnnouncement is CheckAnnouncement for a prevote. The first announcement of an epoch also needs its synced
+// update, so that a seal implies honest producers that can serve the bond table.
+func (f *Follower) CheckProposedAnnouncement(header, parent *protocol.Header) Verdict {
+	verdict := f.CheckAnnouncement(header, parent)
+	if verdict == Accepted && parent.NextEpochHash != header.NextEpochHash && f.findMissingUpdate(header.NextEpochHash) != nil {
+		verdict = Undecided
+	}
+	return verdict
+}
+
 // DescribeVerdict returns why CheckAnnouncement does not accept header, or "".
 func (f *Follower) DescribeVerdict(header, parent *protocol.Header) string {
 	switch verdict := f.CheckAnnouncement(header, parent); {
@@ -98,7 +108,7 @@ func (f *Follower) ChooseAnnouncement(parent *protocol.Header) (hash protocol.Ha
 	}
 	isClosing := number >= epoch.GetClosingLimit()
 	index := slices.IndexFunc(f.candidates, func(c *candidate) bool {
-		if c.approved == nil || !epoch.CanAnnounce(&c.approved.Record, number) {
+		if !c.isAnnounceable() || !epoch.CanAnnounce(&c.approved.Record, number) {
 			return false
 		}
 		hasSpread := f.Loop.Elapsed() >= c.approvalTime+min(epoch.Configuration.GetGracePeriod()/spreadDelayDivisor, time.Minute)

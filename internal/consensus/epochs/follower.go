@@ -1,5 +1,5 @@
 // Package epochs lets a node of any role follow the epochs of protocol version 3. A Follower obtains each announced epoch
-// (follower.go) from an update that the node has checked (updates.go) or from peers (download.go), and appends it to the
+// (follower.go) from an update that the node has checked (updates.go, fetch.go) or from peers (download.go), and appends it to the
 // node's epochstore.Store. It also decides which headers may announce one (announcement.go). journal/epoch-switch.md has the design.
 package epochs
 
@@ -38,7 +38,7 @@ type Options struct {
 	Store *epochstore.Store
 	// Sources are a gateway's upstreams, hosts included, and nil on other nodes. A gateway's answers never have a member's handle.
 	Sources []wire.Peer
-	// OnChange runs after the follower has learned a record or added an epoch, never within one of its exported methods.
+	// OnChange runs after the follower has learned a record or its missing update, or added an epoch, never within one of its exported methods.
 	OnChange func()
 }
 
@@ -253,6 +253,14 @@ func (f *Follower) HandleMessage(sender wire.Peer, message wire.Message) bool {
 	switch typed := message.(type) {
 	case *wire.EpochProofsRequest, *wire.ApprovedEpochRequest, *wire.EpochStateRequest:
 		f.serveRequest(sender, message)
+	case *wire.UpdateRequest:
+		if f.Directory.IsProducer(sender) {
+			f.serveRequest(sender, message)
+		}
+	case *wire.StoredUpdate:
+		if f.Directory.IsProducer(sender) {
+			f.handleStoredUpdate(sender, typed)
+		}
 	case *wire.ApprovedEpoch:
 		f.HandleApprovedEpoch(sender, typed)
 	case *wire.EpochProofs:

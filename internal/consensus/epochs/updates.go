@@ -24,7 +24,12 @@ type candidate struct {
 	// approved is set once it is verified and durable, at the value approvalTime of Loop.Elapsed.
 	approved     *wire.ApprovedEpoch
 	approvalTime time.Duration
+	// nextUpdateRequest is a value of Loop.Elapsed.
+	nextUpdateRequest time.Duration
 }
+
+// isAnnounceable reports whether a producer may announce the epoch: it has synced both the approval and the update.
+func (c *candidate) isAnnounceable() bool { return c.approved != nil && c.hasUpdate }
 
 // proposal is the latest update of one producer that the node has started to check.
 type proposal struct {
@@ -77,9 +82,9 @@ func (f *Follower) pruneCandidates() {
 // GetExpiredCount returns the count of the updates of the latest epoch that the chain has outrun.
 func (f *Follower) GetExpiredCount() int { return f.expiredCount }
 
-// IsUpdateNeeded reports whether the head is in the latest epoch, and no next epoch is announced or approved.
+// IsUpdateNeeded reports whether the head is in the latest epoch, and no next epoch is announced or announceable.
 func (f *Follower) IsUpdateNeeded() bool {
-	return f.canExtend(f.head.RegistryHash) && f.head.NextEpochHash == protocol.Hash{} && !slices.ContainsFunc(f.candidates, func(c *candidate) bool { return c.approved != nil })
+	return f.canExtend(f.head.RegistryHash) && f.head.NextEpochHash == protocol.Hash{} && !slices.ContainsFunc(f.candidates, (*candidate).isAnnounceable)
 }
 
 // canExtend reports whether previousHash names the store's latest epoch, and no later one is being added.
@@ -138,9 +143,13 @@ func (f *Follower) CheckUpdate(producer wire.Peer, update *protocol.Update, onSt
 				return
 			}
 			started.hash = hash
+			wasMissing := f.findMissingUpdate(hash) != nil
 			f.addState(hash, state)
 			if f.advance(); onStored != nil {
 				onStored(hash)
+			}
+			if wasMissing {
+				f.OnChange()
 			}
 		}
 	})

@@ -230,6 +230,12 @@ func (s *Store) AnswerRequest(message wire.Message) (wire.Message, error) {
 		}
 	case *wire.ApprovedEpochRequest:
 		return s.readApprovedEpoch(request.EpochHash)
+	case *wire.UpdateRequest:
+		update, err := s.ReadUpdate(request.EpochHash)
+		if update == nil || err != nil {
+			return nil, err
+		}
+		return &wire.StoredUpdate{EpochHash: request.EpochHash, Update: *update}, nil
 	case *wire.EpochStateRequest:
 		part := &wire.EpochStatePart{Index: request.Index, Offset: request.Offset}
 		return part, s.database.View(makeIndexKey(tableState, request.Index), func(value []byte) {

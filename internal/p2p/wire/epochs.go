@@ -5,8 +5,10 @@ import "github.com/sitarapay/bucketchain/protocol"
 // EpochStatePartSize is the size of each part of an encoded protocol.EpochState but the last.
 const EpochStatePartSize = 512 << 10
 
-// The codes 140 to 147 belong to this file.
+// The codes 138 to 147 belong to this file.
 func init() {
+	register[UpdateRequest](138, Urgent, smallMessageSize)
+	register[StoredUpdate](139, Bulk, bucketMessageSize)
 	register[UpdateProposal](140, Bulk, bucketMessageSize)
 	register[UpdateSignature](141, Urgent, smallMessageSize)
 	register[ApprovedEpoch](142, Urgent, mediumMessageSize)
@@ -38,6 +40,17 @@ type ApprovedEpoch struct {
 // ApprovedEpochRequest asks any node for the ApprovedEpoch with a hash.
 type ApprovedEpochRequest struct {
 	EpochHash protocol.Hash
+}
+
+// UpdateRequest asks another producer for the update that results in an approved epoch.
+type UpdateRequest struct {
+	EpochHash protocol.Hash
+}
+
+// StoredUpdate answers an UpdateRequest.
+type StoredUpdate struct {
+	EpochHash protocol.Hash
+	Update    protocol.Update
 }
 
 // EpochProofsRequest asks any node for the proofs of the epochs from FirstIndex on.

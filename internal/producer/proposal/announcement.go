@@ -21,10 +21,10 @@ func (s *Candidates) checkAnnouncement(c *candidate) epochs.Verdict {
 	if c.hasQuorum {
 		return epochs.Accepted
 	}
-	return s.Epochs.CheckAnnouncement(c.header, s.Parent)
+	return s.Epochs.CheckProposedAnnouncement(c.header, s.Parent)
 }
 
-// HandleEpochChange answers the validations that have waited for an approval.
+// HandleEpochChange answers the validations that have waited for an approval or its update.
 func (s *Candidates) HandleEpochChange() {
 	for _, c := range s.candidates {
 		s.Loop.Post(func() { s.reportValidity(c) })

@@ -80,8 +80,9 @@ func (p *Proposer) HandleMessage(sender wire.Peer, message wire.Message) bool {
 	return true
 }
 
-// Tick proposes an update if it is this producer's turn, and repeats the request for its approval.
+// Tick fetches the approved updates that the producer lacks, proposes one if it is its turn, and repeats the request for its approval.
 func (p *Proposer) Tick() {
+	p.Epochs.RequestMissingUpdates()
 	latest := p.Epochs.Store.GetLatest()
 	if latest.State == nil || !p.Epochs.IsUpdateNeeded() {
 		p.closeCollection()

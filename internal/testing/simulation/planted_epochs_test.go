@@ -32,6 +32,9 @@ var epochBugs = []plantedBug{
 	{"approved_update_not_synced", []Promise{PromiseEpochs}, []patch{{
 		"internal/ledger/epochstore/candidates.go", "s.writeDurably(storage.Entry{Key: makeHashKey(tableUpdate", "s.database.Write(storage.Entry{Key: makeHashKey(tableUpdate",
 	}}},
+	{"prevote_without_the_update", []Promise{PromiseEpochs}, []patch{{
+		"internal/producer/proposal/announcement.go", "Epochs.CheckProposedAnnouncement(", "Epochs.CheckAnnouncement(",
+	}}},
 	{"minority_approves", []Promise{PromiseEpochs}, []patch{{
 		"protocol/epoch_record.go", "int(e.CheckerCount)/2 + 1", "1",
 	}}},

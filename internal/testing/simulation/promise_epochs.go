@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -79,9 +80,9 @@ func (o *observer) isAnnounceable(record *protocol.EpochRecord) bool {
 	return record.PreviousHash == latest.RegistryHash && record.FirstNumber > o.getFinalNumber()+latest.Configuration.GetLead()
 }
 
-// openSyncedEpochs returns what a power loss would leave host.
-func (o *observer) openSyncedEpochs(host *node) *epochstore.Store {
-	store, err := epochstore.Open(host.disk.database.CloneSynced(), o.firstChain)
+// openSyncedEpochs returns what a power loss would leave n.
+func (o *observer) openSyncedEpochs(n *node) *epochstore.Store {
+	store, err := epochstore.Open(n.disk.database.CloneSynced(), o.firstChain)
 	assertSuccess(err)
 	return store
 }
@@ -116,6 +117,24 @@ func (o *observer) checkVotedAnnouncement(host *node, b *block) {
 		o.reportViolation(PromiseEpochs, "%s votes at number %d for an epoch that starts at %d", host.name, header.Number, approved.Record.FirstNumber)
 	case 2*len(o.getSigners(o.chain.GetLatestEpoch(), protocol.BuildApprovalMessage(o.chain.ID, header.NextEpochHash)).Indexes()) <= int(o.chain.GetLatestEpoch().CheckerCount):
 		o.reportViolation(PromiseEpochs, "%s votes for the announcement at height %d, which no majority approved", host.name, header.Height)
+	}
+}
+
+// checkPrevotedAnnouncement: before a prevote quorum, an honest producer prevotes for the first announcement of an epoch
+// only with its update synced.
+func (o *observer) checkPrevotedAnnouncement(producer *node, b *block) {
+	header := b.getHeader()
+	state, parent := o.nextStates[header.NextEpochHash], o.blocks[header.ParentHash]
+	if state == nil || !o.isAnnounceable(&state.Record) || parent == nil || parent.getHeader().NextEpochHash == header.NextEpochHash {
+		return
+	}
+	// firstPrevoteSigners includes producer. A replaced disk may have lost the update since the prevote was signed.
+	hasQuorum := bits.OnesCount64(b.firstPrevoteSigners) > o.getEpoch(b).ProducerQuorum() || len(b.precommitSigners) > 0
+	if hasQuorum || producer.diskGeneration > 0 || producer.hasOldDisk {
+		return
+	}
+	if update, _ := o.openSyncedEpochs(producer).ReadUpdate(header.NextEpochHash); update == nil {
+		o.reportViolation(PromiseEpochs, "%s prevotes for the announcement at height %d, but has not synced its update", producer.name, header.Height)
 	}
 }
 

@@ -80,6 +80,9 @@ func (o *observer) observeOrdering(sender *node, batch *wire.Ordering) {
 		earlier, exists := o.orderingRecords[position]
 		if sender != nil && sender.peer == position.signer && (!exists || earlier != message.HeaderHash) {
 			o.checkAbstention(sender, batch.GetInstanceID())
+			if b := o.blocks[message.HeaderHash]; b != nil && ordering.Step(message.Step) == ordering.Prevote && message.Round == 0 {
+				o.checkPrevotedAnnouncement(sender, b)
+			}
 		}
 		if !exists {
 			o.orderingRecords[position] = message.HeaderHash
