@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
@@ -157,16 +158,6 @@ func TestFirstWatchReportsThePaymentOfAShortOutageOrASlowAnswer(t *testing.T) {
 	}
 }
 
-// readTimelyUpdate is readFirstUpdate, and skips the test if this machine is too slow for a first answer within 2 s.
-func (f *fixture) readTimelyUpdate() (*client.Statement, error) {
-	startTime := time.Now()
-	update, err := f.readFirstUpdate(merchant, client.WatchOptions{})
-	if elapsed := time.Since(startTime); elapsed > 2*time.Second {
-		f.t.Skipf("the first update took %s", elapsed)
-	}
-	return update, err
-}
-
 func TestFirstWatchReportsAPaymentBetweenItsCallAndATimelyAnswer(t *testing.T) {
 	for name, test := range map[string]struct {
 		clockOffset time.Duration
@@ -199,7 +190,7 @@ func TestFirstWatchReportsAPaymentBetweenItsCallAndATimelyAnswer(t *testing.T) {
 				f.AddBlock(transfers...)
 				next.ServeHTTP(writer, request)
 			}, "/v1/accounts/"), f.Producers...)
-			update, err := f.readTimelyUpdate()
+			update, err := f.readFirstUpdate(merchant, client.WatchOptions{})
 			isReported := err == nil && update.IsComplete && update.OpeningBalance == 5 && len(update.Entries) == 2 && update.ClosingBalance == 9
 			if isReported == test.isFeeUnderpaid || errors.Is(err, client.ErrLateStart) != test.isFeeUnderpaid {
 				t.Fatalf("the update is %+v, and the error is %v", update, err)
@@ -214,10 +205,25 @@ func TestFirstWatchReportsNoPaymentFromBeforeItsCall(t *testing.T) {
 		f.SetHalted(true)
 		timestampMS := f.AddBlock(f.NewTransfer(0, merchantIndex, 5, 0)).Header.TimestampMS
 		time.Sleep(time.Until(time.UnixMilli(int64(timestampMS) + 1)))
-		if update, err := f.readTimelyUpdate(); err != nil || update.OpeningBalance != 5 || len(update.Entries) > 0 {
+		if update, err := f.readFirstUpdate(merchant, client.WatchOptions{}); err != nil || update.OpeningBalance != 5 || len(update.Entries) > 0 {
 			t.Fatalf("the update is %+v, and the error is %v", update, err)
 		}
 	})
+}
+
+// The monotonic clock stops in a suspension, and a synctest bubble has none.
+func TestLateFirstWatchCountsTheTimeOfASuspension(t *testing.T) {
+	f := newFixture(t)
+	f.config.HedgeDelay = time.Minute // no request is overdue on a slow machine
+	f.SetHalted(true)
+	f.SetClockOffset(-30 * time.Minute)
+	f.AddBlock(f.NewTransfer(0, merchantIndex, 7, 0))
+	f.SetClockOffset(0)
+	f.AddBlock()
+	// The second word of a time.Time is its monotonic reading, which no exported method changes alone.
+	startTime := time.Now().Add(-time.Hour)
+	(*[2]int64)(unsafe.Pointer(&startTime))[1] += int64(time.Hour)
+	f.requireFirstUpdate(merchant, client.WatchOptions{StartTime: startTime, IsRetry: true}, 0, 7)
 }
 
 func TestLateFirstWatchHasTheBalancesBeforeAnUnderpaidFee(t *testing.T) {
