@@ -20,8 +20,9 @@ type surveyFixture struct {
 	surveyor *recovery.Surveyor
 }
 
-func newSurveyFixture(t *testing.T) *surveyFixture {
-	f := newFixture(t)
+func newSurveyFixture(t *testing.T) *surveyFixture { return attachSurveyor(newFixture(t)) }
+
+func attachSurveyor(f *fixture) *surveyFixture {
 	g := f.guard
 	f.timeSinceHead, g.Overlay = time.Minute, membership.NewChainDirectory(g.Chain).NewOverlay(func(peer wire.Peer) bool { return positions.IsProducer(g.Chain, peer) }, nil)
 	return &surveyFixture{f, recovery.NewSurveyor(g, recovery.SurveyorOptions{NewBudget: budget.NewFactory(g.Loop, g.NewCounter("refused", "")), OnAnswers: g.Advance})}
@@ -136,5 +137,19 @@ func TestWaitingResultIsNotVerifiedOnceAnEarlierOneHasItsAnswers(t *testing.T) {
 	f.surveyor.HandleMessage(f.coordinator, invalid)
 	if f.scheduler.RunFor(500 * time.Millisecond); f.guard.IsRecovering() || f.guard.Verifications.IsBanned(f.coordinator) {
 		t.Fatalf("IsRecovering is %t, and the coordinator's ban is %t", f.guard.IsRecovering(), f.guard.Verifications.IsBanned(f.coordinator))
+	}
+}
+
+func TestResultThatIsVerifiedAcrossAChangeOfThePoolDoesNotCount(t *testing.T) {
+	for number, expected := range map[uint64]bool{5: false, 6: true} {
+		f := attachSurveyor(newFixtureWithBoundary(t, 7))
+		f.surveyor.Tick()
+		result := f.buildResult(f.hosts, wire.RecoveryAnswer{IsRecovering: true})
+		result.PoolNumber = f.guard.GetCurrentEpoch().PoolNumber
+		f.surveyor.HandleMessage(f.coordinator, result)
+		f.advanceToNumber(number)
+		if f.scheduler.RunFor(time.Second); f.guard.IsRecovering() != expected {
+			t.Errorf("IsRecovering is %t at number %d, expected %t", !expected, number, expected)
+		}
 	}
 }

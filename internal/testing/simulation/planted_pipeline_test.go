@@ -81,7 +81,7 @@ var scriptedBugs = []scriptedBug{
 }
 
 func TestPlantedBugsAreCaughtByScriptedTests(t *testing.T) {
-	for _, bug := range slices.Concat(scriptedBugs, recoveryBugs, scriptedEpochBugs) {
+	for _, bug := range slices.Concat(scriptedBugs, recoveryBugs, scriptedEpochBugs, signatureBugs) {
 		t.Run(bug.name, func(t *testing.T) {
 			overlay := writeOverlay(t, bug.patches)
 			if !*plantedFlag {

@@ -61,6 +61,12 @@ func TestHandoverProvesEveryStakeAndNoOther(t *testing.T) {
 		t.Errorf("a phone with the genesis and these proofs cannot verify the last block: %v", err)
 	}
 
+	unsigned := *last
+	unsigned.Header.TimestampMS++
+	if _, _, err := handover.Verify(history.First.Chain, &unsigned); err == nil {
+		t.Error("a last block that nobody has signed is accepted")
+	}
+
 	encodeDeposits := func(deposits ...protocol.Transfer) []byte {
 		return protocol.Encode((*protocol.TransferList)(&deposits))
 	}
