@@ -9,7 +9,7 @@ import (
 
 // version2Bugs must be caught by the seeds at pipeline depth 2.
 var version2Bugs = []plantedBug{
-	{"vote_before_parent_certificate", []Promise{PromiseValidBlocks, PromiseSingleChain, PromiseProgress}, []patch{{
+	{"vote_before_parent_certificate", []Promise{PromiseValidBlocks, PromiseSingleChain}, []patch{{
 		"internal/checker/blocks/inputs.go", "\t\tif parent != nil && t.Chain.CheckSuccession(",
 		`if sealed := t.findBlock(header.ParentHash); parent == nil && sealed != nil { parent = &protocol.Certificate{Header: sealed.Sealed.Header} }
 		if parent != nil && t.Chain.CheckSuccession(`,

@@ -131,6 +131,13 @@ func TestPlantedBugsApplyToCurrentSource(t *testing.T) {
 
 var violationPattern = regexp.MustCompile(`seed \d+: (\w+) violated.*`)
 
+// sideEffects holds, by the name of a bug, the promises that its patch breaks for another reason than the missing rule.
+// They do not count as catching it.
+var sideEffects = map[string][]Promise{
+	// Hosts store and announce the unsigned stand-in for the parent's certificate.
+	"vote_before_parent_certificate": {PromiseQuorums, PromiseProgress},
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*plantedFlag {
 		t.Skip("pass -planted to run")
@@ -141,19 +148,22 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	runPlantedBugs(t, routingBugs, 2, "-leaves")
 }
 
+// runPlantedBugs requires that each bug's lowest failing seed, apart from its sideEffects, breaks an expected promise.
 func runPlantedBugs(t *testing.T, bugs []plantedBug, depth int, flags ...string) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, bug.patches), "-run", "^TestSeeds$", ".",
-				"-seeds", fmt.Sprint(plantedSeedCount), "-max-failures", "1", "-pipeline-depth", fmt.Sprint(depth))
+				"-seeds", fmt.Sprint(plantedSeedCount), "-max-failures", fmt.Sprint(1+8*len(sideEffects[bug.name])), "-pipeline-depth", fmt.Sprint(depth))
 			command.Args = append(command.Args, flags...)
 			output, err := command.CombinedOutput()
-			match := violationPattern.FindStringSubmatch(string(output))
-			if err == nil || match == nil || !slices.Contains(bug.promises, Promise(match[1])) {
+			matches := slices.DeleteFunc(violationPattern.FindAllStringSubmatch(string(output), -1), func(match []string) bool {
+				return slices.Contains(sideEffects[bug.name], Promise(match[1]))
+			})
+			if err == nil || len(matches) == 0 || !slices.Contains(bug.promises, Promise(matches[0][1])) {
 				t.Fatalf("expected a violation of one of %v within %d seeds; go test gave error %v and:\n%s", bug.promises, plantedSeedCount, err, output)
 			}
-			t.Logf("%.150s", match[0])
+			t.Logf("%.150s", matches[0][0])
 		})
 	}
 }
