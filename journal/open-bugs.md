@@ -18,9 +18,7 @@ The [known issues](../docs/known-issues.md) list each open cause with its expect
 - At full size, 100 ms blocks at 120,000/s did worse than before, and under overload many transfers time out unrefused ([where-the-time-goes.md](where-the-time-goes.md)).
 - With 4,000 hosts, most of them leaves, inclusion lists saturated the machines: the median list took 10.6 s and some never completed. With only pinned hosts, a list took over 3 s at 5,000 simulated hosts.
 - With 100 hosts, a first load of 150,000/s after a start had 31% refused or late, and a later one of 170,000/s had none. First use of the machines' memory is suspected, not shown.
-- A wiped producer connects to later producers only if its address book names them in `later_producers`.
-- The first two leaders after a start keep the initial round timeout. Shortening it failed `TestWipedProducerLoadsSnapshotPastLyingPeers` at pipeline depth 0.
-- Slow leaders that hold the first terms after a start keep the round timeout high. By reading, `handleValidity` can credit a late block of round 0 to the leader of round 1 ([stable-leader.md](stable-leader.md)).
+- By reading, `handleValidity` can credit a late block of round 0 to the leader of round 1 ([stable-leader.md](stable-leader.md)).
 - A restarted mesh host accepts leaves before producers use it, and some leaves then avoid it for a minute ([active-hosts.md](active-hosts.md)).
 - By reading, a snapshot of an epoch whose state the node has skipped may be refused, and the fault scenarios' observer retries a false epoch proof without reporting it.
 - A gateway at three times its capacity lets many phones time out unrefused, probably in the kernel's accept queue. Over HTTPS a shed connection is only closed.
