@@ -86,7 +86,7 @@ func (r *accountReader) prepareToSign(ctx context.Context, mustRead bool) (prepa
 		if !hasTimedOut && !errors.Is(readError, ErrOlderBlock) {
 			prepared.refusal = readError
 		}
-		if !c.isRecent(c.GetLatestCertificate().Header.TimestampMS) {
+		if !c.clock.isRecent(c.GetLatestCertificate().Header.TimestampMS) {
 			if _, err := c.RefreshLatestCertificate(ctx); err != nil {
 				return fmt.Errorf("reading the latest block: %w", err)
 			}
@@ -207,7 +207,7 @@ func (r *accountReader) readAccountThroughCheckers(ctx context.Context) (*Accoun
 	id := probe.ComputeID(c.chain.ID)
 	hosts := c.endpoints.sampleEndpoints(api.RoleChecker)
 	// The deadline of a list is at most this far away.
-	listingTime := (protocol.ListDeadlineOffset+1)*c.chain.GetLatestEpoch().BlockInterval() + c.getListTimeout()
+	listingTime := (protocol.ListDeadlineOffset+1)*c.chain.GetLatestEpoch().BlockInterval() + c.clock.getListTimeout()
 	account, err := hedgeRequests(ctx, c, hosts[:min(len(hosts), 2*inclusionHostCount)], listingTime/inclusionHostCount, listingTime+requestTimeout,
 		func(ctx context.Context, host *Endpoint) (*Account, error) {
 			if _, err := c.requestList(ctx, host, &probe, r.getFunds(), listingTime); err != nil {
@@ -223,7 +223,7 @@ func (r *accountReader) readAccountThroughCheckers(ctx context.Context) (*Accoun
 			}
 			return c.readAccount(ctx, host, s.address, minimumNumber)
 		})
-	if err = errors.Join(c.saveProgress(), err); err != nil {
+	if err = errors.Join(c.recorder.saveProgress(), err); err != nil {
 		return nil, err
 	}
 	r.observeAccount(account)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -25,40 +27,55 @@ type synchronizedRecord struct {
 	number  uint64
 }
 
+// chainRecorder keeps the stored chain record and the verifier in agreement.
+type chainRecorder struct {
+	view *chainView
+	// synchronized lets the callers that have nothing to save or adopt pass without the mutex.
+	synchronized atomic.Pointer[synchronizedRecord]
+
+	// mutex guards the fields below, and serializes the writes of the chain record.
+	mutex           sync.Mutex
+	savedNumber     uint64
+	isConflictSaved bool
+	adoptedRecord   []byte
+}
+
 // saveProgress makes the latest block or a conflict durable, and adopts those of other processes. It returns the conflict, if there is one.
 // Every result that depends on a certificate passes through it before the caller sees it.
-func (c *Client) saveProgress() error {
-	if known := c.synchronized.Load(); known != nil && known.number == c.getLatestNumber() {
+func (r *chainRecorder) saveProgress() error {
+	c := r.view
+	if known := r.synchronized.Load(); known != nil && known.number == c.verifier.GetLatestCertificate().Header.Number {
 		if encoded, err := c.config.Store.Load(chainRecordKey); err == nil && bytes.Equal(encoded, known.encoded) && c.verifier.CheckConflict() == nil {
 			return nil
 		}
 	}
-	return c.synchronizeChainRecord(context.Background(), false)
+	return r.synchronizeChainRecord(context.Background(), false)
 }
 
 // synchronizeChainRecord merges the stored record, which other processes may have advanced, with the verifier's state.
 // isOpening is set only by Open, which alone may move the store to a successor.
-func (c *Client) synchronizeChainRecord(ctx context.Context, isOpening bool) error {
+func (r *chainRecorder) synchronizeChainRecord(ctx context.Context, isOpening bool) error {
+	c := r.view
 	var newConflict *ConflictError
 	defer func() { // after the mutex is released, since the callback may use the client
 		if newConflict != nil && c.config.OnConflict != nil {
 			c.config.OnConflict(newConflict)
 		}
 	}()
-	c.saveMutex.Lock()
-	defer c.saveMutex.Unlock()
-	if c.isConflictSaved {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isConflictSaved {
 		return context.Cause(c.alarm)
 	}
 	if !isOpening {
-		if err := c.adoptStoredRecord(); c.verifier.CheckConflict() == nil && (err != nil || c.getLatestNumber() == c.savedNumber) {
+		if err := r.adoptStoredRecord(); c.verifier.CheckConflict() == nil && (err != nil || c.verifier.GetLatestCertificate().Header.Number == r.savedNumber) {
 			if err == nil {
-				c.synchronized.Store(&synchronizedRecord{c.adoptedRecord, c.savedNumber})
+				r.synchronized.Store(&synchronizedRecord{r.adoptedRecord, r.savedNumber})
 			}
 			return err
 		}
 	}
-	err := c.updateChainRecord(ctx, isOpening)
+	err := r.updateChainRecord(ctx, isOpening)
 	conflict, isConflict := errors.AsType[*ConflictError](c.verifier.CheckConflict())
 	if !isConflict {
 		return err
@@ -71,22 +88,24 @@ func (c *Client) synchronizeChainRecord(ctx context.Context, isOpening bool) err
 }
 
 // adoptStoredRecord passes the stored record to the verifier if it has changed. It takes no lock, because a save is atomic.
-func (c *Client) adoptStoredRecord() error {
+func (r *chainRecorder) adoptStoredRecord() error {
+	c := r.view
 	encoded, err := c.config.Store.Load(chainRecordKey)
-	if err != nil || bytes.Equal(encoded, c.adoptedRecord) {
+	if err != nil || bytes.Equal(encoded, r.adoptedRecord) {
 		return err
 	}
 	stored, err := loadRecord[chainRecord](c.config.Store, chainRecordKey, uncheckedVersion)
 	if stored != nil && stored.ChainID == c.chain.ID {
-		err = c.restoreChainRecord(stored)
+		err = r.restoreChainRecord(stored)
 	}
 	if err == nil {
-		c.adoptedRecord = encoded
+		r.adoptedRecord = encoded
 	}
 	return err
 }
 
-func (c *Client) updateChainRecord(ctx context.Context, isOpening bool) error {
+func (r *chainRecorder) updateChainRecord(ctx context.Context, isOpening bool) error {
+	c := r.view
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	unlock, err := c.config.Store.Lock(ctx, chainRecordKey)
@@ -98,16 +117,16 @@ func (c *Client) updateChainRecord(ctx context.Context, isOpening bool) error {
 	switch {
 	case err != nil || stored == nil:
 	case stored.ChainID == c.chain.ID:
-		err = c.restoreChainRecord(stored)
+		err = r.restoreChainRecord(stored)
 	case !isOpening:
 		err = &StoreChainError{stored.ChainID, errStoreMoved}
 	default:
-		err = c.checkSuccession(stored)
+		err = c.geneses.checkSuccession(stored)
 	}
 	if err != nil {
 		return err
 	}
-	latest := c.GetLatestCertificate()
+	latest := c.verifier.GetLatestCertificate()
 	record := &chainRecord{ChainID: c.chain.ID, Latest: protocol.Encode(latest)}
 	if conflict, isConflict := errors.AsType[*ConflictError](c.verifier.CheckConflict()); isConflict {
 		record.Conflict = [][]byte{protocol.Encode(conflict.First), protocol.Encode(conflict.Second)}
@@ -115,7 +134,7 @@ func (c *Client) updateChainRecord(ctx context.Context, isOpening bool) error {
 	if err := saveRecord(c.config.Store, chainRecordKey, record); err != nil {
 		return err
 	}
-	c.savedNumber, c.isConflictSaved = latest.Header.Number, record.Conflict != nil
+	r.savedNumber, r.isConflictSaved = latest.Header.Number, record.Conflict != nil
 	return nil
 }
 
@@ -133,13 +152,23 @@ func (c *Client) restoreLostEpochs(ctx context.Context) error {
 }
 
 // restoreChainRecord passes the stored certificates to the verifier, which keeps any conflict among them.
-func (c *Client) restoreChainRecord(stored *chainRecord) error {
+func (r *chainRecorder) restoreChainRecord(stored *chainRecord) error {
 	for _, encoded := range append(stored.Conflict, stored.Latest) {
-		if certificate, err := c.verifier.VerifyCertificate(encoded); err == nil {
-			c.savedNumber = max(c.savedNumber, certificate.Header.Number)
-		} else if c.verifier.CheckConflict() == nil {
+		if certificate, err := r.view.verifier.VerifyCertificate(encoded); err == nil {
+			r.savedNumber = max(r.savedNumber, certificate.Header.Number)
+		} else if r.view.verifier.CheckConflict() == nil {
 			return newDamageError(chainRecordKey, err)
 		}
 	}
 	return nil
+}
+
+// checkStoredChain fails if the store has moved to a successor. A halted chain yields no new block, so
+// saveProgress would never notice.
+func (r *chainRecorder) checkStoredChain() error {
+	stored, err := loadRecord[chainRecord](r.view.config.Store, chainRecordKey, uncheckedVersion)
+	if stored != nil && stored.ChainID != r.view.chain.ID {
+		return &StoreChainError{stored.ChainID, errStoreMoved}
+	}
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
 	"github.com/sitarapay/bucketchain/protocol/trie"
@@ -40,8 +41,12 @@ func (c Checkpoint) hasStateOf(other Checkpoint) bool { return c.getState() == o
 // isEmpty reports that the account has never received money, or sent or sponsored a transfer.
 func (c Checkpoint) isEmpty() bool { return c.hasStateOf(Checkpoint{}) }
 
+// checkpointStore keeps the accounts' checkpoints, and selects the one at which a statement starts.
+type checkpointStore struct{ client *Client }
+
 // rebaseCheckpoint moves a predecessor's checkpoint to the genesis. Any transfer in between then fails the replay.
-func (c *Client) rebaseCheckpoint(address protocol.Address, checkpoint Checkpoint) (_ Checkpoint, err error) {
+func (k *checkpointStore) rebaseCheckpoint(address protocol.Address, checkpoint Checkpoint) (_ Checkpoint, err error) {
+	c := k.client
 	if checkpoint.Address != address {
 		return checkpoint, fmt.Errorf("the checkpoint is of account %s, expected %s", checkpoint.Address, address)
 	}
@@ -54,7 +59,8 @@ func (c *Client) rebaseCheckpoint(address protocol.Address, checkpoint Checkpoin
 
 // saveCheckpoint returns the account's stored checkpoints, oldest first. A full record loses the one of its older half that is
 // nearest to its predecessor, but not the last before the range of options. Recent ones must stay closer than a retention period.
-func (c *Client) saveCheckpoint(ctx context.Context, latest Checkpoint, options *StatementOptions) (checkpoints []Checkpoint, _ error) {
+func (k *checkpointStore) saveCheckpoint(ctx context.Context, latest Checkpoint, options *StatementOptions) (checkpoints []Checkpoint, _ error) {
+	c := k.client
 	key := "checkpoints-" + latest.Address.Hex()
 	unlock, err := c.config.Store.Lock(ctx, key)
 	if err != nil {
@@ -85,4 +91,38 @@ func (c *Client) saveCheckpoint(ctx context.Context, latest Checkpoint, options 
 	}
 	checkpoints = append(checkpoints, latest)
 	return checkpoints, saveRecord(c.config.Store, key, checkpoints)
+}
+
+// selectStart returns the last of checkpoints that precedes the range, or else the account's state at the genesis.
+func (k *checkpointStore) selectStart(ctx context.Context, address protocol.Address, checkpoints []Checkpoint, options *StatementOptions) (start Checkpoint, _ error) {
+	var atGenesis []Checkpoint
+	for _, stored := range checkpoints {
+		checkpoint, err := k.rebaseCheckpoint(address, stored)
+		if err != nil {
+			return start, err
+		}
+		if checkpoint.Number == 0 {
+			atGenesis = append(atGenesis, checkpoint)
+		} else if checkpoint.Number >= start.Number && options.isBeforeRange(checkpoint.Number, checkpoint.TimestampMS) {
+			start = checkpoint
+		}
+	}
+	if start.Number > 0 {
+		return start, nil
+	}
+	start, err := k.requestGenesisCheckpoint(ctx, address)
+	if err != nil && len(atGenesis) > 0 {
+		start = atGenesis[len(atGenesis)-1]
+	}
+	for _, checkpoint := range atGenesis {
+		if checkpoint.hasStateOf(start) { // the account has had no transfer since then
+			start.TimestampMS = min(start.TimestampMS, checkpoint.TimestampMS)
+		}
+	}
+	// An empty account has never had a transfer.
+	if k.client.hasPredecessor() && !start.isEmpty() && !options.isBeforeRange(start.Number, start.TimestampMS) {
+		return start, fmt.Errorf("%w: this chain proves the transfers from its number 1, or after %s", ErrRangeOnPredecessor,
+			time.UnixMilli(int64(start.TimestampMS)).UTC().Format(time.RFC3339Nano))
+	}
+	return start, nil
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
@@ -49,8 +47,9 @@ type Config struct {
 // Client reads verified data from untrusted endpoints. It is safe for concurrent use.
 type Client struct {
 	*chainView
-	endpoints        *endpointSet
-	refreshes, polls *sharedRequest
+	endpoints    *endpointSet
+	certificates certificateReader
+	checkpoints  checkpointStore
 }
 
 // chainView is the state that a client shares with its forks.
@@ -60,23 +59,26 @@ type chainView struct {
 	verifier *Verifier
 	// answerTimer measures small reads and acknowledgements, pageTimer pages of history, and receiptTimer submissions.
 	answerTimer, pageTimer, receiptTimer *HedgeTimer
-	clockOffset                          atomic.Pointer[clockOffset]
 	// alarm ends, with the *ConflictError as its cause, when the client finds a conflict.
 	alarm      context.Context
 	raiseAlarm context.CancelCauseFunc
 
-	// synchronized lets the callers that have nothing to save or adopt pass without saveMutex.
-	synchronized atomic.Pointer[synchronizedRecord]
+	recorder chainRecorder
+	geneses  genesisStore
+	clock    chainClock
+}
 
-	// saveMutex guards the fields below, and serializes the writes of the chain record.
-	saveMutex       sync.Mutex
-	savedNumber     uint64
-	isConflictSaved bool
-	adoptedRecord   []byte
+func newChainView(config Config) *chainView {
+	view := &chainView{config: config}
+	view.recorder.view, view.geneses.view, view.clock.view = view, view, view
+	return view
 }
 
 func newClient(view *chainView, endpoints *endpointSet) *Client {
-	return &Client{chainView: view, endpoints: endpoints, refreshes: newSharedRequest(), polls: newSharedRequest()}
+	c := &Client{chainView: view, endpoints: endpoints}
+	c.certificates = certificateReader{client: c, refreshes: newSharedRequest(), polls: newSharedRequest()}
+	c.checkpoints.client = c
+	return c
 }
 
 // Fork returns, without a request, a client with its own connections, endpoint order and polls. It shares the store,
@@ -94,14 +96,14 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := newClient(&chainView{config: config}, endpoints)
+	c := newClient(newChainView(config), endpoints)
 	c.alarm, c.raiseAlarm = context.WithCancelCause(context.Background())
 	endpoints.discovery.chainID = config.GenesisHash
 	endpoints.discoverRoles(ctx, max(config.HedgeDelay, minHedgeDelay), max(config.HedgeDelay, initialHedgeDelay))
 	if err := c.openGenesis(ctx); err != nil {
 		return nil, err
 	}
-	epochs, err := c.loadEpochs(c.chain)
+	epochs, err := c.geneses.loadEpochs(c.chain)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +114,7 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	if err := c.restoreLostEpochs(ctx); err != nil {
 		return nil, err
 	}
-	if err := c.synchronizeChainRecord(ctx, true); err != nil {
+	if err := c.recorder.synchronizeChainRecord(ctx, true); err != nil {
 		return nil, err
 	}
 	return c, nil

@@ -53,7 +53,7 @@ func (q *commitQueue) run() {
 			continue
 		}
 		// The latest block is first, so that no crash leaves a receipt which an acceptable successor reverts.
-		startTime, err := time.Now(), s.client.saveProgress()
+		startTime, err := time.Now(), s.client.recorder.saveProgress()
 		if err == nil {
 			err = s.journal.appendSegment(newSegment(changes, account))
 		}
@@ -98,10 +98,10 @@ func (q *commitQueue) publishChanges(changes []change) {
 func (q *commitQueue) newDelivery(batch []change) *delivery {
 	s := q.sender
 	c, startTime := s.client, time.Now()
-	d := &delivery{client: c, inclusionDelay: cmp.Or(s.options.InclusionDelay, c.getInclusionDelay()), getFunds: s.reader.getFunds, onAlarm: s.stop}
+	d := &delivery{client: c, inclusionDelay: cmp.Or(s.options.InclusionDelay, c.clock.getInclusionDelay()), getFunds: s.reader.getFunds, onAlarm: s.stop}
 	d.onPoll = func() uint64 {
 		// Endpoints that do not answer look like a halt, and neither ends a payment.
-		isHalted := min(time.Since(startTime), c.verifier.getTimeSinceAdvance()) > c.getHaltTimeout()
+		isHalted := min(time.Since(startTime), c.verifier.getTimeSinceAdvance()) > c.clock.getHaltTimeout()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		for _, sent := range batch {

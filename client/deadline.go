@@ -21,7 +21,7 @@ func (d *delivery) checkDeadline(ctx context.Context, number uint64) {
 		}
 		var err error
 		if d.client.chain.IsDeadlineMissed(list, func(number uint64) (set protocol.ListSet, isKnown bool) {
-			set, isKnown, err = d.client.requestResolvedSet(ctx, number)
+			set, isKnown, err = d.client.certificates.requestResolvedSet(ctx, number)
 			return set, isKnown
 		}) {
 			d.onAlarm(fmt.Errorf("%w: list %s holds transfer %s, but number %d is final and no block resolved it", ErrDeadlineMissed, list.Proposal.Hash(), outgoing.id, list.Deadline()))
@@ -34,19 +34,20 @@ func (d *delivery) checkDeadline(ctx context.Context, number uint64) {
 
 // requestResolvedSet returns the list set that a final block resolves. It is unknown if the endpoint serves another
 // certificate than the named one.
-func (c *Client) requestResolvedSet(ctx context.Context, number uint64) (_ protocol.ListSet, isKnown bool, _ error) {
-	certificate, err := c.requestCertificate(ctx, number)
+func (r *certificateReader) requestResolvedSet(ctx context.Context, number uint64) (_ protocol.ListSet, isKnown bool, _ error) {
+	certificate, err := r.requestCertificate(ctx, number)
 	if err != nil || certificate.Header.ResolvedListsHash == protocol.ListSet(nil).Hash() {
 		return nil, err == nil, err
 	}
-	named, err := c.requestCertificate(ctx, number-c.chain.GetDepth())
+	named, err := r.requestCertificate(ctx, number-r.client.chain.GetDepth())
 	if err != nil {
 		return nil, false, err
 	}
 	return named.ListSet, named.ListSet.Hash() == certificate.Header.ResolvedListsHash, nil
 }
 
-func (c *Client) requestCertificate(ctx context.Context, number uint64) (*protocol.Certificate, error) {
+func (r *certificateReader) requestCertificate(ctx context.Context, number uint64) (*protocol.Certificate, error) {
+	c := r.client
 	return requestVerified(ctx, c, c.endpoints.listEndpoints(anyRole), c.answerTimer, nil, func(ctx context.Context, endpoint *Endpoint) (*protocol.Certificate, error) {
 		answer, err := endpoint.GetCertificate(ctx, number)
 		if err != nil {

@@ -105,10 +105,10 @@ func (c *Client) Deliver(ctx context.Context, transfer *protocol.Transfer, optio
 		}
 	}
 	(&delivery{
-		client: c, transfers: []*outgoingTransfer{outgoing}, inclusionDelay: c.getInclusionDelay(), onAlarm: cancel,
+		client: c, transfers: []*outgoingTransfer{outgoing}, inclusionDelay: c.clock.getInclusionDelay(), onAlarm: cancel,
 		getFunds: func() *Account { return nil }, onPoll: func() uint64 { return transfer.Nonce },
 	}).run()
-	if err := c.saveProgress(); err != nil {
+	if err := c.recorder.saveProgress(); err != nil {
 		return nil, err
 	}
 	if final == nil {

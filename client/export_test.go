@@ -10,7 +10,7 @@ func init() { defaultHTTPClient.Transport = virtualnet.Transport{Sockets: defaul
 
 // SaveCheckpoint stores checkpoint as a statement without bounds does.
 func SaveCheckpoint(ctx context.Context, c *Client, checkpoint Checkpoint) error {
-	_, err := c.saveCheckpoint(ctx, checkpoint, &StatementOptions{})
+	_, err := c.checkpoints.saveCheckpoint(ctx, checkpoint, &StatementOptions{})
 	return err
 }
 

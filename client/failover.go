@@ -104,7 +104,7 @@ func requestVerified[T any](ctx context.Context, c *Client, endpoints []*Endpoin
 		}
 		return value, err
 	})
-	if err := c.saveProgress(); err != nil {
+	if err := c.recorder.saveProgress(); err != nil {
 		return nil, err
 	}
 	return cmp.Or(value, inferior), err

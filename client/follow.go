@@ -56,10 +56,10 @@ func (c *Client) FollowBlocks(ctx context.Context, options FollowOptions) error 
 	defer context.AfterFunc(c.alarm, func() { cancel(context.Cause(c.alarm)) })()
 	advances, downloads := make(chan struct{}, 1), make(chan chan *FinalBlock, followWindow-1)
 	for index := range followStreamCount {
-		tasks.Go(func() { c.streamCertificates(ctx, index, advances) })
+		tasks.Go(func() { c.certificates.streamCertificates(ctx, index, advances) })
 	}
 	tasks.Go(func() {
-		for number := options.After + 1; c.waitForNumber(ctx, number, advances, options.OnError); number++ {
+		for number := options.After + 1; c.certificates.waitForNumber(ctx, number, advances, options.OnError); number++ {
 			download := make(chan *FinalBlock, 1)
 			select {
 			case downloads <- download:
@@ -80,7 +80,8 @@ func (c *Client) FollowBlocks(ctx context.Context, options FollowOptions) error 
 }
 
 // streamCertificates verifies the certificates that the producer of the given rank announces, and signals advances after each.
-func (c *Client) streamCertificates(ctx context.Context, rank int, advances chan<- struct{}) {
+func (r *certificateReader) streamCertificates(ctx context.Context, rank int, advances chan<- struct{}) {
+	c := r.client
 	for retries := newWatchBackoff(); ctx.Err() == nil; retries.sleep(ctx, nil) {
 		endpoints := c.endpoints.listEndpoints(api.RoleProducer)
 		if rank >= len(endpoints) {
@@ -106,7 +107,8 @@ func (c *Client) streamCertificates(ctx context.Context, rank int, advances chan
 }
 
 // waitForNumber returns true once number is final, and false once ctx has ended. It polls when the streams are late.
-func (c *Client) waitForNumber(ctx context.Context, number uint64, advances <-chan struct{}, onError func(error)) bool {
+func (r *certificateReader) waitForNumber(ctx context.Context, number uint64, advances <-chan struct{}, onError func(error)) bool {
+	c := r.client
 	startTime, interval := time.Now(), c.chain.GetLatestEpoch().BlockInterval()
 	for ctx.Err() == nil && c.getLatestNumber() < number {
 		select {
@@ -114,7 +116,7 @@ func (c *Client) waitForNumber(ctx context.Context, number uint64, advances <-ch
 		case <-ctx.Done():
 		case <-time.After(interval + max(interval/4, minRetryDelay)):
 			_, err := c.RefreshLatestCertificate(ctx)
-			if ctx.Err() == nil && c.getLatestNumber() < number && time.Since(startTime) > c.getHaltTimeout() {
+			if ctx.Err() == nil && c.getLatestNumber() < number && time.Since(startTime) > c.clock.getHaltTimeout() {
 				onError(errors.Join(fmt.Errorf("%w: no endpoint has number %d", ErrHalted, number), err))
 			}
 		}
@@ -145,5 +147,5 @@ func (c *Client) GetCertificate(ctx context.Context, number uint64) (*protocol.C
 	if latest := c.GetLatestCertificate(); latest.Header.Number == number {
 		return latest, nil
 	}
-	return c.requestCertificate(ctx, number)
+	return c.certificates.requestCertificate(ctx, number)
 }

@@ -39,7 +39,7 @@ func loadGenesis(store Store, hash protocol.Hash) (*protocol.LightGenesis, *prot
 func (c *Client) openGenesis(ctx context.Context) error {
 	hash := c.config.GenesisHash
 	genesis, chain, err := loadGenesis(c.config.Store, hash)
-	if c.chain = chain; err == nil && c.verifyPredecessorCertificate(genesis) == nil {
+	if c.chain = chain; err == nil && c.geneses.verifyPredecessorCertificate(genesis) == nil {
 		return nil
 	}
 	if genesis = c.config.Genesis; genesis == nil {
@@ -50,7 +50,7 @@ func (c *Client) openGenesis(ctx context.Context) error {
 	if c.chain, err = genesis.Open(hash); err != nil {
 		return err
 	}
-	if err := c.verifyPredecessorCertificate(genesis); err != nil {
+	if err := c.geneses.verifyPredecessorCertificate(genesis); err != nil {
 		return err
 	}
 	return c.config.Store.Save(formatGenesisKey(hash), protocol.Encode(genesis))
@@ -64,7 +64,7 @@ func DownloadGenesis(ctx context.Context, config Config) (*protocol.LightGenesis
 		return nil, err
 	}
 	config.Store = &MemoryStore{}
-	return newClient(&chainView{config: config}, endpoints).downloadGenesis(ctx)
+	return newClient(newChainView(config), endpoints).downloadGenesis(ctx)
 }
 
 func (c *Client) downloadGenesis(ctx context.Context) (*protocol.LightGenesis, error) {
@@ -83,16 +83,5 @@ func (c *Client) readGenesis(ctx context.Context, endpoint *Endpoint) (*protocol
 	if _, err := genesis.Open(c.config.GenesisHash); err != nil {
 		return nil, err
 	}
-	return genesis, c.verifyPredecessorCertificate(genesis)
-}
-
-// verifyPredecessorCertificate checks the part of a successor genesis that its hash does not cover, if the store or
-// Config.Predecessors has the predecessor. A false certificate in the cache would block the move to the successor for good.
-func (c *Client) verifyPredecessorCertificate(genesis *protocol.LightGenesis) error {
-	if predecessorID := genesis.Spec.Predecessor.ChainID; predecessorID != (protocol.Hash{}) {
-		if _, predecessor, err := c.loadPredecessor(predecessorID); err == nil {
-			return genesis.VerifySuccession(predecessor, nil)
-		}
-	}
-	return nil
+	return genesis, c.geneses.verifyPredecessorCertificate(genesis)
 }

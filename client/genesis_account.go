@@ -22,23 +22,10 @@ func (e *Endpoint) ProveGenesisAccount(ctx context.Context, chain *protocol.Chai
 	return proof.Path, slot, e.wrapError(err)
 }
 
-// readGenesisTimestampMS returns a time that no transfer of a predecessor follows. The genesis's own timestamp may precede
-// the predecessor's last one, if the clocks of that chain were ahead.
-func (c *Client) readGenesisTimestampMS() uint64 {
-	if !c.hasPredecessor() {
-		return c.chain.TimestampMS
-	}
-	var last protocol.Certificate
-	genesis, _, err := loadGenesis(c.config.Store, c.chain.ID)
-	if err != nil || protocol.Decode(genesis.PredecessorCertificate, &last) != nil || last.Header.Hash() != c.chain.Predecessor.HeaderHash {
-		return c.chain.TimestampMS
-	}
-	return max(c.chain.TimestampMS, last.Header.TimestampMS)
-}
-
 // requestGenesisCheckpoint returns the proved state of address at number 0, which a successor has from its predecessor.
 // With an error it returns an empty account. That is a safe guess, since a replay from a wrong state fails.
-func (c *Client) requestGenesisCheckpoint(ctx context.Context, address protocol.Address) (Checkpoint, error) {
+func (k *checkpointStore) requestGenesisCheckpoint(ctx context.Context, address protocol.Address) (Checkpoint, error) {
+	c := k.client
 	slot, err := hedgeRequests(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.pageTimer.GetDelay(), requestTimeout,
 		func(ctx context.Context, endpoint *Endpoint) (trie.Slot, error) {
 			for retries := newWatchBackoff(); ; { // a gateway forwards only a few of these requests at a time
@@ -49,5 +36,5 @@ func (c *Client) requestGenesisCheckpoint(ctx context.Context, address protocol.
 				retries.sleep(ctx, err)
 			}
 		})
-	return Checkpoint{ChainID: c.chain.ID, Address: address, TimestampMS: c.readGenesisTimestampMS(), Balance: slot.Balance, Nonce: slot.Nonce, SponsoredCount: slot.SponsoredCount}, err
+	return Checkpoint{ChainID: c.chain.ID, Address: address, TimestampMS: c.geneses.readGenesisTimestampMS(), Balance: slot.Balance, Nonce: slot.Nonce, SponsoredCount: slot.SponsoredCount}, err
 }

@@ -23,21 +23,6 @@ const (
 	maxRecoveryDelay = 20 * time.Second
 )
 
-// getInclusionDelay is no shorter with short blocks: lists can slow those by more than their interval, and would then cause more lists.
-func (c *Client) getInclusionDelay() time.Duration {
-	return max(c.getReceiptDelay(), time.Second+finalityAllowance)
-}
-
-// getReceiptDelay returns the time within which a healthy chain gives a receipt.
-func (c *Client) getReceiptDelay() time.Duration {
-	return max(c.chain.GetLatestEpoch().BlockInterval()+finalityAllowance, min(c.receiptTimer.GetDelay(), maxRetryDelay))
-}
-
-// getListTimeout returns how long one host may take for a list before the next is asked. The first keeps trying.
-func (c *Client) getListTimeout() time.Duration {
-	return time.Second + max(c.chain.GetLatestEpoch().BlockInterval(), time.Second)
-}
-
 // watchChain polls the latest block once the inclusion delay has passed, and lists the transfers when verified blocks
 // have passed them by. If the chain has fallen behind its interval, it first waits as long again, because the chain then has a backlog
 // and lists would prolong the stall.
@@ -52,7 +37,7 @@ func (d *delivery) watchChain(ctx context.Context) {
 	} else {
 		timing.Sleep(ctx, d.inclusionDelay)
 	}
-	polls := backoff{minRetryDelay, min(maxRetryDelay, c.getHaltTimeout()/2)}
+	polls := backoff{minRetryDelay, min(maxRetryDelay, c.clock.getHaltTimeout()/2)}
 	waitForPoll := func() {
 		if remaining := time.Until(listTime); remaining > 0 && remaining < polls.step {
 			timing.Sleep(ctx, remaining)
@@ -71,7 +56,7 @@ func (d *delivery) watchChain(ctx context.Context) {
 			continue
 		}
 		d.checkDeadline(ctx, polledNumber) // A timely receipt has had one backoff step to arrive.
-		if (pollIndex > 0 || !d.isCensored) && c.pollLatestCertificate(ctx, isHostTurn) == nil {
+		if (pollIndex > 0 || !d.isCensored) && c.certificates.pollLatestCertificate(ctx, isHostTurn) == nil {
 			startNumber = min(startNumber, c.getLatestNumber())
 		}
 		latest, maxNonce := c.getLatestNumber(), d.onPoll()
@@ -126,7 +111,7 @@ func (d *delivery) submitToCheckers(outgoing *outgoingTransfer) {
 // skipped result, so that the transfer is listed again.
 func (d *delivery) listTransfer(outgoing *outgoingTransfer, host *Endpoint) error {
 	c := d.client
-	list, err := c.requestList(outgoing.scope, host, &outgoing.transfer, d.getFunds(), c.getListTimeout())
+	list, err := c.requestList(outgoing.scope, host, &outgoing.transfer, d.getFunds(), c.clock.getListTimeout())
 	if err != nil {
 		return err
 	}
@@ -136,7 +121,7 @@ func (d *delivery) listTransfer(outgoing *outgoingTransfer, host *Endpoint) erro
 	// The host needs time to fetch the bucket after the deadline's block is final.
 	for isLastTry := false; !isLastTry && outgoing.scope.Err() == nil; {
 		isLastTry = c.getLatestNumber() > deadline
-		pollTime, waitTimeout := time.Now(), c.getWaitTimeout()
+		pollTime, waitTimeout := time.Now(), c.clock.getWaitTimeout()
 		ctx, cancel := context.WithTimeout(outgoing.scope, waitTimeout+requestTimeout/4)
 		receipt, err := c.readReceipt(ctx, host, outgoing.id, waitTimeout)
 		cancel()

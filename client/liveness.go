@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
@@ -17,14 +18,21 @@ var ErrHalted = errors.New("no recent block is final")
 // ErrOldTimestamp is wrapped by the error that accompanies a proved state of an old block. Payments do not depend on the local clock.
 var ErrOldTimestamp = errors.New("the block may be old: every endpoint lags, or this machine's clock is ahead")
 
-func (c *Client) getHaltTimeout() time.Duration {
-	return cmp.Or(c.config.HaltTimeout, 5*time.Second+5*c.chain.GetMaxBlockInterval())
+// chainClock derives timeouts from the block interval and the measured answer times, and judges whether a block is recent.
+type chainClock struct {
+	view *chainView
+	// offset is nil until waitForProgress has seen a new block.
+	offset atomic.Pointer[clockOffset]
+}
+
+func (k *chainClock) getHaltTimeout() time.Duration {
+	return cmp.Or(k.view.config.HaltTimeout, 5*time.Second+5*k.view.chain.GetMaxBlockInterval())
 }
 
 // CheckTimestamp fails if header is over half of Config.HaltTimeout old on the local clock.
 // Progress does not prove that the endpoints are current.
 func (c *Client) CheckTimestamp(header *protocol.Header) error {
-	if age := time.Duration(getAgeMS(header.TimestampMS)) * time.Millisecond; age > c.getHaltTimeout()/2 {
+	if age := time.Duration(getAgeMS(header.TimestampMS)) * time.Millisecond; age > c.clock.getHaltTimeout()/2 {
 		return fmt.Errorf("%w: number %d has a timestamp of %s ago", ErrOldTimestamp, header.Number, age.Round(100*time.Millisecond))
 	}
 	return nil
@@ -41,18 +49,20 @@ type clockOffset struct {
 	expiryTime time.Time
 }
 
-func (c *Client) isTimely(ageMS int64) bool {
-	return ageMS >= -(c.chain.GetLatestEpoch().BlockInterval()+time.Second).Milliseconds() && ageMS <= c.getHaltTimeout().Milliseconds()/2
+func (k *chainClock) isTimely(ageMS int64) bool {
+	return ageMS >= -(k.view.chain.GetLatestEpoch().BlockInterval()+time.Second).Milliseconds() && ageMS <= k.getHaltTimeout().Milliseconds()/2
 }
 
 // agreesWithClock reports whether a block timestamp is recent on the uncorrected local clock.
-func (c *Client) agreesWithClock(timestampMS uint64) bool { return c.isTimely(getAgeMS(timestampMS)) }
+func (k *chainClock) agreesWithClock(timestampMS uint64) bool {
+	return k.isTimely(getAgeMS(timestampMS))
+}
 
 // isRecent reports whether a block timestamp agrees with the local clock, or with the newest blocks that any endpoint
 // has just shown. A disagreement proves nothing, because either clock may be wrong: waitForProgress decides then.
-func (c *Client) isRecent(timestampMS uint64) bool {
-	offset := c.clockOffset.Load()
-	return c.agreesWithClock(timestampMS) || offset != nil && time.Now().Before(offset.expiryTime) && c.isTimely(getAgeMS(timestampMS)-offset.ageMS)
+func (k *chainClock) isRecent(timestampMS uint64) bool {
+	offset := k.offset.Load()
+	return k.agreesWithClock(timestampMS) || offset != nil && time.Now().Before(offset.expiryTime) && k.isTimely(getAgeMS(timestampMS)-offset.ageMS)
 }
 
 // waitForProgress reports whether a block becomes final before the client has known the latest one for HaltTimeout.
@@ -60,13 +70,38 @@ func (c *Client) isRecent(timestampMS uint64) bool {
 func (c *Client) waitForProgress(ctx context.Context) bool {
 	// Without this refresh, an endpoint could present a sequence of old blocks as progress.
 	_, _ = c.RefreshLatestCertificate(ctx)
-	number, polls := c.getLatestNumber(), backoff{c.chain.GetLatestEpoch().BlockInterval() / 2, c.getHaltTimeout() / 10}
-	for ctx.Err() == nil && c.alarm.Err() == nil && c.verifier.getTimeSinceAdvance() < c.getHaltTimeout() {
+	number, polls := c.getLatestNumber(), backoff{c.chain.GetLatestEpoch().BlockInterval() / 2, c.clock.getHaltTimeout() / 10}
+	for ctx.Err() == nil && c.alarm.Err() == nil && c.verifier.getTimeSinceAdvance() < c.clock.getHaltTimeout() {
 		polls.sleep(ctx, nil)
 		if latest, err := c.RefreshLatestCertificate(ctx); err == nil && latest.Header.Number > number {
-			c.clockOffset.Store(&clockOffset{getAgeMS(latest.Header.TimestampMS), time.Now().Add(clockOffsetLifetime)})
+			c.clock.offset.Store(&clockOffset{getAgeMS(latest.Header.TimestampMS), time.Now().Add(clockOffsetLifetime)})
 			return true
 		}
 	}
 	return false
+}
+
+// isCurrent reports whether the account's block is recent on the clocks of both the client and the endpoint.
+func (k *chainClock) isCurrent(account *Account) bool {
+	return !account.isStale && k.isRecent(account.Certificate.Header.TimestampMS)
+}
+
+// getInclusionDelay is no shorter with short blocks: lists can slow those by more than their interval, and would then cause more lists.
+func (k *chainClock) getInclusionDelay() time.Duration {
+	return max(k.getReceiptDelay(), time.Second+finalityAllowance)
+}
+
+// getReceiptDelay returns the time within which a healthy chain gives a receipt.
+func (k *chainClock) getReceiptDelay() time.Duration {
+	return max(k.view.chain.GetLatestEpoch().BlockInterval()+finalityAllowance, min(k.view.receiptTimer.GetDelay(), maxRetryDelay))
+}
+
+// getListTimeout returns how long one host may take for a list before the next is asked. The first keeps trying.
+func (k *chainClock) getListTimeout() time.Duration {
+	return time.Second + max(k.view.chain.GetLatestEpoch().BlockInterval(), time.Second)
+}
+
+// getWaitTimeout returns how long one node may hold a request for a receipt while blocks become final.
+func (k *chainClock) getWaitTimeout() time.Duration {
+	return min(2*k.view.receiptTimer.GetDelay()+2*time.Second, maxServerWait)
 }

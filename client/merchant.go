@@ -66,7 +66,7 @@ func (c *Client) VerifyReceipt(encoded []byte) (*Receipt, error) {
 	var decoded protocol.Receipt
 	verifier, header := c.verifier, &decoded.Certificate.Header
 	if protocol.Decode(encoded, &decoded) == nil && header.ChainID != c.chain.ID {
-		ancestor, err := c.findReceiptChain(header)
+		ancestor, err := c.geneses.findReceiptChain(header)
 		if err != nil {
 			return nil, err
 		}
@@ -78,7 +78,7 @@ func (c *Client) VerifyReceipt(encoded []byte) (*Receipt, error) {
 	if err == nil && verifier == c.verifier {
 		err = c.compareWithEarlierReceipts(receipt.Certificate)
 	}
-	if err = cmp.Or(c.saveProgress(), err); err != nil {
+	if err = cmp.Or(c.recorder.saveProgress(), err); err != nil {
 		return nil, err
 	}
 	return receipt, nil

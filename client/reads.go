@@ -41,27 +41,22 @@ func (c *Client) GetAccount(ctx context.Context, address protocol.Address) (*Acc
 // readAdvancingAccount is GetAccount for a block of any age, provided that the endpoints serve new ones.
 func (c *Client) readAdvancingAccount(ctx context.Context, address protocol.Address) (*Account, error) {
 	account, err := c.requestAccount(ctx, address)
-	if err != nil || c.isCurrent(account) {
+	if err != nil || c.clock.isCurrent(account) {
 		return account, err
 	}
 	if c.waitForProgress(ctx) {
 		return c.requestAccount(ctx, address)
 	}
-	if err := c.saveProgress(); err != nil {
+	if err := c.recorder.saveProgress(); err != nil {
 		return nil, err
 	}
 	duration := c.verifier.getTimeSinceAdvance().Round(100 * time.Millisecond)
 	return account, errors.Join(fmt.Errorf("%w: number %d has been the latest for at least %s", ErrHalted, c.getLatestNumber(), duration), ctx.Err())
 }
 
-// isCurrent reports whether the account's block is recent on the clocks of both the client and the endpoint.
-func (c *Client) isCurrent(account *Account) bool {
-	return !account.isStale && c.isRecent(account.Certificate.Header.TimestampMS)
-}
-
 // requestAccount returns the first current state that a producer proves, or else the newest.
 func (c *Client) requestAccount(ctx context.Context, address protocol.Address) (*Account, error) {
-	if err := c.saveProgress(); err != nil { // another process may have seen a later block
+	if err := c.recorder.saveProgress(); err != nil { // another process may have seen a later block
 		return nil, err
 	}
 	account, err := c.requestAccountFrom(ctx, address, c.getLatestNumber())
@@ -84,7 +79,7 @@ func (c *Client) requestAccountFrom(ctx context.Context, address protocol.Addres
 				case err != nil:
 				case account.Proof.IsAfterBucket:
 					return nil, endpoint.wrapError(fmt.Errorf("the proof is of the state after bucket %d, expected the state after a block", account.Proof.Bucket))
-				case !c.isCurrent(account):
+				case !c.clock.isCurrent(account):
 					err = ErrHalted
 				}
 				return account, err

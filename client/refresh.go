@@ -25,15 +25,23 @@ func mixEndpoints(first, second []*Endpoint) []*Endpoint {
 // RefreshLatestCertificate asks a few endpoints for a newer block and returns the latest verified one.
 // It fails only if none answers. Calls within a quarter of a block interval share their requests.
 func (c *Client) RefreshLatestCertificate(ctx context.Context) (*protocol.Certificate, error) {
-	err := c.refreshes.run(ctx, c.chain.GetLatestEpoch().BlockInterval()/4, c.requestNewerCertificate)
-	if err := cmp.Or(c.saveProgress(), err); err != nil {
+	err := c.certificates.refreshes.run(ctx, c.chain.GetLatestEpoch().BlockInterval()/4, c.certificates.requestNewerCertificate)
+	if err := cmp.Or(c.recorder.saveProgress(), err); err != nil {
 		return nil, err
 	}
 	return c.GetLatestCertificate(), nil
 }
 
+// certificateReader requests and verifies certificates.
+type certificateReader struct {
+	client *Client
+	// refreshes and polls let concurrent callers share a request for the latest one.
+	refreshes, polls *sharedRequest
+}
+
 // requestNewerCertificate asks its endpoints at once. After the first answer it waits for the others at most one hedge delay.
-func (c *Client) requestNewerCertificate(ctx context.Context) error {
+func (r *certificateReader) requestNewerCertificate(ctx context.Context) error {
+	c := r.client
 	endpoints := mixEndpoints(c.endpoints.sampleEndpoints(api.RoleProducer), c.endpoints.sampleEndpoints(api.RoleChecker))
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -41,7 +49,7 @@ func (c *Client) requestNewerCertificate(ctx context.Context) error {
 	var requests sync.WaitGroup
 	for index, endpoint := range endpoints {
 		requests.Go(func() {
-			if errs[index] = c.verifyLatestCertificate(ctx, endpoint); errs[index] != nil {
+			if errs[index] = r.verifyLatestCertificate(ctx, endpoint); errs[index] != nil {
 				c.endpoints.recordFailure(endpoint)
 			} else {
 				time.AfterFunc(max(c.answerTimer.GetDelay(), initialHedgeDelay), cancel)
@@ -56,36 +64,37 @@ func (c *Client) requestNewerCertificate(ctx context.Context) error {
 }
 
 // verifyLatestCertificate downloads the endpoint's latest certificate, unless the endpoint claims the client's own block.
-func (c *Client) verifyLatestCertificate(ctx context.Context, endpoint *Endpoint) error {
+func (r *certificateReader) verifyLatestCertificate(ctx context.Context, endpoint *Endpoint) error {
 	status, err := endpoint.GetStatus(ctx)
-	if err != nil || status.FinalHash == c.GetLatestCertificate().Header.Hash() {
+	if err != nil || status.FinalHash == r.client.GetLatestCertificate().Header.Hash() {
 		return err
 	}
-	_, err = c.readLatestCertificate(ctx, endpoint)
+	_, err = r.readLatestCertificate(ctx, endpoint)
 	return err
 }
 
 // pollLatestCertificate asks one producer or one host for its latest block. Every waiting wallet does this during
 // a stall, so it is a single request, which the client's concurrent deliveries share.
-func (c *Client) pollLatestCertificate(ctx context.Context, isHostPreferred bool) error {
-	return c.polls.run(ctx, minRetryDelay/2, func(ctx context.Context) error {
+func (r *certificateReader) pollLatestCertificate(ctx context.Context, isHostPreferred bool) error {
+	c := r.client
+	return r.polls.run(ctx, minRetryDelay/2, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout/4)
 		defer cancel()
 		first, second := c.endpoints.listEndpoints(api.RoleProducer), c.endpoints.sampleEndpoints(api.RoleChecker)
 		if isHostPreferred {
 			first, second = second, first
 		}
-		_, err := requestVerified(ctx, c, mixEndpoints(first, second), c.answerTimer, nil, c.readLatestCertificate)
+		_, err := requestVerified(ctx, c, mixEndpoints(first, second), c.answerTimer, nil, r.readLatestCertificate)
 		return err
 	})
 }
 
-func (c *Client) readLatestCertificate(ctx context.Context, endpoint *Endpoint) (*protocol.Certificate, error) {
+func (r *certificateReader) readLatestCertificate(ctx context.Context, endpoint *Endpoint) (*protocol.Certificate, error) {
 	answer, err := endpoint.GetLatestCertificate(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return c.verifier.ForEndpoint(ctx, endpoint).VerifyCertificate(answer.Certificate)
+	return r.client.verifier.ForEndpoint(ctx, endpoint).VerifyCertificate(answer.Certificate)
 }
 
 // sharedRequest lets concurrent and closely following callers share one request.

@@ -22,7 +22,7 @@ type resolver struct {
 func (r *resolver) run() {
 	s := r.sender
 	for s.lifetime.Err() == nil {
-		retries := backoff{minRetryDelay / 2, min(maxRetryDelay, s.client.getHaltTimeout()/2)}
+		retries := backoff{minRetryDelay / 2, min(maxRetryDelay, s.client.clock.getHaltTimeout()/2)}
 		for s.lifetime.Err() == nil {
 			if hasOverdue, hasUsed := r.checkNonce(), r.searchUsedNonces(); !hasOverdue && !hasUsed {
 				break
@@ -122,7 +122,7 @@ func (r *resolver) searchUsedNonces() bool {
 			t.applyReceipt(receipt)
 		case isReserved || s.reservations.checkForeignReservations() != nil:
 			t.searchTime = time.Time{}
-		case time.Since(t.searchTime) > s.client.getHaltTimeout():
+		case time.Since(t.searchTime) > s.client.clock.getHaltTimeout():
 			next.State = StateUnresolved
 			t.setPayment(next)
 		}

@@ -100,7 +100,7 @@ func (c *Client) OpenSenderWithSigner(ctx context.Context, signer Signer, option
 		return nil, err
 	}
 	// A payment of another chain counts as one of a predecessor, so the store must not be on a successor.
-	err = cmp.Or(context.Cause(c.alarm), c.checkStoredChain())
+	err = cmp.Or(context.Cause(c.alarm), c.recorder.checkStoredChain())
 	open, loadError := s.loadState()
 	if err = cmp.Or(err, loadError); err != nil {
 		unlock()
@@ -196,7 +196,7 @@ func (s *Sender) Start(ctx context.Context, request PaymentRequest) (Payment, er
 }
 
 func (s *Sender) getTracker(idempotencyKey string) (*tracker, error) {
-	if err := s.client.saveProgress(); err != nil { // another process may have stored a conflict
+	if err := s.client.recorder.saveProgress(); err != nil { // another process may have stored a conflict
 		return nil, err
 	}
 	s.mutex.Lock()

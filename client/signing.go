@@ -52,7 +52,7 @@ func (s *Sender) startPayments(ctx context.Context, call *signingCall) ([]*track
 	}
 	s.mutex.Unlock()
 	if err == nil && len(unsigned) == 0 {
-		err = s.client.saveProgress() // another process may have stored a conflict
+		err = s.client.recorder.saveProgress() // another process may have stored a conflict
 	}
 	if err != nil {
 		return nil, err

@@ -161,7 +161,7 @@ func (c *Client) GetStatement(ctx context.Context, address protocol.Address, opt
 	if account == nil || options.isOpenAfter(account.GetCheckpoint()) {
 		account, haltError = c.GetAccount(ctx, address)
 	}
-	polls, deadline := backoff{c.chain.GetLatestEpoch().BlockInterval() / 2, c.getHaltTimeout() / 10}, time.Now().Add(c.getHaltTimeout())
+	polls, deadline := backoff{c.chain.GetLatestEpoch().BlockInterval() / 2, c.clock.getHaltTimeout() / 10}, time.Now().Add(c.clock.getHaltTimeout())
 	for haltError == nil && options.isOpenAfter(account.GetCheckpoint()) && !options.ToTime.IsZero() && options.ToTime.Before(time.Now()) && time.Now().Before(deadline) {
 		polls.sleep(ctx, nil)
 		account, haltError = c.GetAccount(ctx, address)
@@ -169,14 +169,14 @@ func (c *Client) GetStatement(ctx context.Context, address protocol.Address, opt
 	if account == nil {
 		return nil, haltError
 	}
-	checkpoints, err := c.saveCheckpoint(ctx, account.GetCheckpoint(), &options)
+	checkpoints, err := c.checkpoints.saveCheckpoint(ctx, account.GetCheckpoint(), &options)
 	if err != nil {
 		return nil, err
 	}
 	if options.Start != nil {
 		checkpoints = append(checkpoints, *options.Start)
 	}
-	start, err := c.selectStart(ctx, address, checkpoints, &options)
+	start, err := c.checkpoints.selectStart(ctx, address, checkpoints, &options)
 	if err != nil {
 		return nil, err
 	}
@@ -192,40 +192,6 @@ func (c *Client) GetStatement(ctx context.Context, address protocol.Address, opt
 		haltError = nil
 	}
 	return statement, haltError
-}
-
-// selectStart returns the last of checkpoints that precedes the range, or else the account's state at the genesis.
-func (c *Client) selectStart(ctx context.Context, address protocol.Address, checkpoints []Checkpoint, options *StatementOptions) (start Checkpoint, _ error) {
-	var atGenesis []Checkpoint
-	for _, stored := range checkpoints {
-		checkpoint, err := c.rebaseCheckpoint(address, stored)
-		if err != nil {
-			return start, err
-		}
-		if checkpoint.Number == 0 {
-			atGenesis = append(atGenesis, checkpoint)
-		} else if checkpoint.Number >= start.Number && options.isBeforeRange(checkpoint.Number, checkpoint.TimestampMS) {
-			start = checkpoint
-		}
-	}
-	if start.Number > 0 {
-		return start, nil
-	}
-	start, err := c.requestGenesisCheckpoint(ctx, address)
-	if err != nil && len(atGenesis) > 0 {
-		start = atGenesis[len(atGenesis)-1]
-	}
-	for _, checkpoint := range atGenesis {
-		if checkpoint.hasStateOf(start) { // the account has had no transfer since then
-			start.TimestampMS = min(start.TimestampMS, checkpoint.TimestampMS)
-		}
-	}
-	// An empty account has never had a transfer.
-	if c.hasPredecessor() && !start.isEmpty() && !options.isBeforeRange(start.Number, start.TimestampMS) {
-		return start, fmt.Errorf("%w: this chain proves the transfers from its number 1, or after %s", ErrRangeOnPredecessor,
-			time.UnixMilli(int64(start.TimestampMS)).UTC().Format(time.RFC3339Nano))
-	}
-	return start, nil
 }
 
 func (s *Statement) selectRange(options *StatementOptions) {

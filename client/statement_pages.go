@@ -18,6 +18,7 @@ const statementPageSize = 100
 // statementReader holds the pages that one endpoint has served of the transfers after a checkpoint.
 type statementReader struct {
 	*PaymentPage
+	client   *Client
 	endpoint *Endpoint
 	start    Checkpoint
 	account  *Account
@@ -50,7 +51,7 @@ func (c *Client) openStatement(ctx context.Context, endpoint *Endpoint, start Ch
 	if err != nil {
 		return nil, endpoint.wrapError(err)
 	}
-	return &statementReader{PaymentPage: page, endpoint: endpoint, start: start, account: account, end: account.GetCheckpoint()}, nil
+	return &statementReader{PaymentPage: page, client: c, endpoint: endpoint, start: start, account: account, end: account.GetCheckpoint()}, nil
 }
 
 // requestLaterPage repeats a request that fails for a passing reason, such as a rate limit, for up to requestTimeout.
@@ -69,38 +70,38 @@ func requestLaterPage(ctx context.Context, reader *statementReader, cursor strin
 	}
 }
 
-// readLaterPages appends the other pages to reader, or all if it has no account. Each page but the last must be full, and positions must fall,
+// readLaterPages appends the other pages, or all if the reader has no account. Each page but the last must be full, and positions must fall,
 // so the account's true history bounds the requests and the memory.
-func (c *Client) readLaterPages(ctx context.Context, reader *statementReader) error {
-	for isFull := len(reader.Receipts) == statementPageSize || reader.account == nil; reader.NextCursor != "" && isFull; {
-		cursor := reader.NextCursor
-		list, err := requestLaterPage(ctx, reader, cursor)
+func (r *statementReader) readLaterPages(ctx context.Context) error {
+	for isFull := len(r.Receipts) == statementPageSize || r.account == nil; r.NextCursor != "" && isFull; {
+		cursor := r.NextCursor
+		list, err := requestLaterPage(ctx, r, cursor)
 		if err != nil {
 			return err
 		}
-		next, err := verifyPaymentPage(c.verifier.ForEndpoint(ctx, reader.endpoint), list, reader.start.Address, statementPageSize)
+		next, err := verifyPaymentPage(r.client.verifier.ForEndpoint(ctx, r.endpoint), list, r.start.Address, statementPageSize)
 		if err == nil {
-			err = checkPaymentPage(reader.start.Address, slices.Concat(reader.Receipts[max(len(reader.Receipts)-1, 0):], next.Receipts))
+			err = checkPaymentPage(r.start.Address, slices.Concat(r.Receipts[max(len(r.Receipts)-1, 0):], next.Receipts))
 		}
 		if err != nil {
-			return reader.endpoint.wrapError(err)
+			return r.endpoint.wrapError(err)
 		}
-		reader.Receipts, reader.NextCursor, reader.FirstNumber = append(reader.Receipts, next.Receipts...), next.NextCursor, next.FirstNumber
-		reader.dropNewerBlocks(cursor, len(next.Receipts))
+		r.Receipts, r.NextCursor, r.FirstNumber = append(r.Receipts, next.Receipts...), next.NextCursor, next.FirstNumber
+		r.dropNewerBlocks(cursor, len(next.Receipts))
 		isFull = len(next.Receipts) == statementPageSize
 	}
 	return nil
 }
 
 // replayHistory returns the statement of a reader with all pages.
-func (c *Client) replayHistory(reader *statementReader) (*Statement, error) {
-	statement, err := replayReceipts(reader.start, reader.end, reader.Receipts)
+func (r *statementReader) replayHistory() (*Statement, error) {
+	statement, err := replayReceipts(r.start, r.end, r.Receipts)
 	if err == nil {
-		statement.backlog, statement.HasMore = reader.parts, len(reader.parts) > 0
-	} else if reader.FirstNumber > reader.start.Number+1 {
-		err = fmt.Errorf("its history starts at number %d, and %w", reader.FirstNumber, err)
+		statement.backlog, statement.HasMore = r.parts, len(r.parts) > 0
+	} else if r.FirstNumber > r.start.Number+1 {
+		err = fmt.Errorf("its history starts at number %d, and %w", r.FirstNumber, err)
 	}
-	return statement, cmp.Or(c.saveProgress(), reader.endpoint.wrapError(err))
+	return statement, cmp.Or(r.client.recorder.saveProgress(), r.endpoint.wrapError(err))
 }
 
 // readHistories yields the pages of each of endpoints from start to at least minimumNumber, those with a recent end first.
@@ -111,7 +112,7 @@ func (c *Client) readHistories(ctx context.Context, endpoints []*Endpoint, start
 		reader, err := c.openStatement(ctx, endpoint, start, 0)
 		if err == nil && getNumber(reader) < minimumNumber {
 			return nil, endpoint.wrapError(ErrOlderBlock)
-		} else if err == nil && !c.agreesWithClock(reader.account.Certificate.Header.TimestampMS) {
+		} else if err == nil && !c.clock.agreesWithClock(reader.account.Certificate.Header.TimestampMS) {
 			err = ErrHalted
 		}
 		return reader, err
@@ -126,7 +127,7 @@ func (c *Client) readHistories(ctx context.Context, endpoints []*Endpoint, start
 				return
 			}
 			reader.partSize = partSize
-			if err = c.readLaterPages(ctx, reader); err != nil {
+			if err = reader.readLaterPages(ctx); err != nil {
 				c.endpoints.recordFailure(reader.endpoint)
 			}
 			if endpoints = slices.DeleteFunc(endpoints, func(endpoint *Endpoint) bool { return endpoint == reader.endpoint }); !yield(reader, err) || len(endpoints) == 0 {
@@ -143,7 +144,7 @@ func (c *Client) requestStatement(ctx context.Context, start Checkpoint, minimum
 	for reader, err := range c.readHistories(ctx, c.endpoints.listEndpoints(api.RoleProducer), start, minimumNumber, partSize) {
 		if err != nil {
 			errs = append(errs, err)
-		} else if statement, err := c.replayHistory(reader); err != nil {
+		} else if statement, err := reader.replayHistory(); err != nil {
 			c.endpoints.recordFailure(reader.endpoint)
 			errs = append(errs, err)
 		} else if best == nil || statement.IsComplete || len(statement.Entries) > len(best.Entries) {

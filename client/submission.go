@@ -20,11 +20,6 @@ const (
 
 var errUnacknowledged = errors.New("the producer has not acknowledged the request")
 
-// getWaitTimeout returns how long one node may hold a request for a receipt while blocks become final.
-func (c *Client) getWaitTimeout() time.Duration {
-	return min(2*c.receiptTimer.GetDelay()+2*time.Second, maxServerWait)
-}
-
 // submitToProducers resends the same signed bytes to one producer after another. A producer that does not work is
 // replaced at once. Two that work and give no receipt indicate a slow chain, so each further request waits for a backoff step.
 // After two refusals with not_ready, a request waits at its producer for the end of the stall.
@@ -73,7 +68,7 @@ func (d *delivery) submitToProducers(ctx context.Context) {
 // "100 Continue" reveals a paused producer after one round trip, long before a receipt is due.
 func (d *delivery) attemptSubmission(ctx context.Context, producer *Endpoint, attemptCount, answerCount int, waitsForStall bool) error {
 	c, startTime, open := d.client, time.Now(), &d.requests
-	request := open.addRequest(producer, startTime.Add(c.getWaitTimeout()))
+	request := open.addRequest(producer, startTime.Add(c.clock.getWaitTimeout()))
 	connected, acknowledged, result := make(chan struct{}, 1), make(chan struct{}, 1), make(chan error, 1)
 	trace := &httptrace.ClientTrace{
 		ConnectDone: func(_, _ string, _ error) { sendSignal(connected) },
@@ -100,7 +95,7 @@ func (d *delivery) attemptSubmission(ctx context.Context, producer *Endpoint, at
 			overdue.Reset(answerDelay)
 		case <-acknowledged:
 			progress, overdueError = nil, errNotFinal
-			overdue.Reset(min(c.receiptTimer.GetDelay()*time.Duration(answerCount+1), c.getWaitTimeout()) - time.Since(startTime))
+			overdue.Reset(min(c.receiptTimer.GetDelay()*time.Duration(answerCount+1), c.clock.getWaitTimeout()) - time.Since(startTime))
 		case <-overdue.C:
 			return overdueError
 		case err := <-result:

@@ -41,7 +41,7 @@ func (c *Client) submitTransfers(ctx context.Context, producer *Endpoint, transf
 		encoded[index] = protocol.Encode(&outgoing.transfer)
 		size += base64.StdEncoding.EncodedLen(len(encoded[index]))
 	}
-	waitTimeout := c.getWaitTimeout()
+	waitTimeout := c.clock.getWaitTimeout()
 	query := fmt.Sprintf("%s&max_blocks=%d", formatWaitQuery(max(waitTimeout, stallWaitTimeout)), waitTimeout/c.chain.GetLatestEpoch().BlockInterval()+1)
 	if waitsForStall {
 		query += "&stall=wait"

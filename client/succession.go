@@ -38,8 +38,12 @@ type succession struct {
 	genesis     *protocol.LightGenesis
 }
 
+// genesisStore loads the geneses and epochs of the pinned chain's predecessors, and checks each succession.
+type genesisStore struct{ view *chainView }
+
 // listSuccessions follows the predecessors of the pinned chain to the one with the given ID, which is in the last step.
-func (c *Client) listSuccessions(id protocol.Hash) (steps []succession, _ error) {
+func (g *genesisStore) listSuccessions(id protocol.Hash) (steps []succession, _ error) {
+	c := g.view
 	successor, _, err := loadGenesis(c.config.Store, c.chain.ID)
 	if err != nil {
 		return nil, err
@@ -49,7 +53,7 @@ func (c *Client) listSuccessions(id protocol.Hash) (steps []succession, _ error)
 		if predecessorID == (protocol.Hash{}) {
 			return nil, fmt.Errorf("%w: chain %s is neither the pinned chain %s nor a predecessor of it", protocol.ErrInvalid, id, c.chain.ID)
 		}
-		predecessor, chain, err := c.loadPredecessor(predecessorID)
+		predecessor, chain, err := g.loadPredecessor(predecessorID)
 		if err != nil {
 			return nil, err
 		}
@@ -61,8 +65,8 @@ func (c *Client) listSuccessions(id protocol.Hash) (steps []succession, _ error)
 
 // findReceiptChain returns the predecessor of header, if its successor includes that block. It uses no predecessor
 // certificate, since a store that began on a successor has cached that chain's without a check.
-func (c *Client) findReceiptChain(header *protocol.Header) (*protocol.Chain, error) {
-	steps, err := c.listSuccessions(header.ChainID)
+func (g *genesisStore) findReceiptChain(header *protocol.Header) (*protocol.Chain, error) {
+	steps, err := g.listSuccessions(header.ChainID)
 	if err != nil {
 		return nil, err
 	}
@@ -74,12 +78,12 @@ func (c *Client) findReceiptChain(header *protocol.Header) (*protocol.Chain, err
 }
 
 // loadPredecessor caches a genesis from Config.Predecessors, so that later processes need not supply it.
-func (c *Client) loadPredecessor(id protocol.Hash) (*protocol.LightGenesis, *protocol.Chain, error) {
-	genesis, chain, err := c.loadPredecessorGenesis(id)
+func (g *genesisStore) loadPredecessor(id protocol.Hash) (*protocol.LightGenesis, *protocol.Chain, error) {
+	genesis, chain, err := g.loadPredecessorGenesis(id)
 	if err != nil {
 		return nil, nil, err
 	}
-	epochs, err := c.loadEpochs(chain)
+	epochs, err := g.loadEpochs(chain)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -87,10 +91,10 @@ func (c *Client) loadPredecessor(id protocol.Hash) (*protocol.LightGenesis, *pro
 }
 
 // loadEpochs extends chain with the epochs of the store and of Config.EpochProofs.
-func (c *Client) loadEpochs(chain *protocol.Chain) (*epochSet, error) {
-	epochs := newEpochSet(chain, c.config.Store)
+func (g *genesisStore) loadEpochs(chain *protocol.Chain) (*epochSet, error) {
+	epochs := newEpochSet(chain, g.view.config.Store)
 	epochs.loadStored()
-	for index, proof := range c.config.EpochProofs[chain.ID] {
+	for index, proof := range g.view.config.EpochProofs[chain.ID] {
 		if err := epochs.addProof(proof); err != nil {
 			return nil, fmt.Errorf("proof %d of chain %s in Config.EpochProofs: %w", index, chain.ID, err)
 		}
@@ -98,7 +102,8 @@ func (c *Client) loadEpochs(chain *protocol.Chain) (*epochSet, error) {
 	return epochs, nil
 }
 
-func (c *Client) loadPredecessorGenesis(id protocol.Hash) (*protocol.LightGenesis, *protocol.Chain, error) {
+func (g *genesisStore) loadPredecessorGenesis(id protocol.Hash) (*protocol.LightGenesis, *protocol.Chain, error) {
+	c := g.view
 	for _, supplied := range c.config.Predecessors {
 		if chain, err := supplied.Open(id); err == nil {
 			return supplied, chain, c.config.Store.Save(formatGenesisKey(id), protocol.Encode(supplied))
@@ -116,7 +121,7 @@ func (c *Client) LoadChain(id protocol.Hash) (*protocol.Chain, error) {
 	if id == c.chain.ID {
 		return c.chain, nil
 	}
-	steps, err := c.listSuccessions(id)
+	steps, err := c.geneses.listSuccessions(id)
 	if err != nil {
 		return nil, err
 	}
@@ -124,12 +129,12 @@ func (c *Client) LoadChain(id protocol.Hash) (*protocol.Chain, error) {
 }
 
 // checkSuccession checks that the pinned chain continues the stored one, and reverts nothing seen final.
-func (c *Client) checkSuccession(stored *chainRecord) error {
+func (g *genesisStore) checkSuccession(stored *chainRecord) error {
 	var latest protocol.Certificate
 	err := protocol.Decode(stored.Latest, &latest)
 	var steps []succession
 	if err == nil {
-		steps, err = c.listSuccessions(stored.ChainID)
+		steps, err = g.listSuccessions(stored.ChainID)
 	}
 	if err == nil && len(stored.Conflict) > 0 {
 		err = errStoredConflict
@@ -147,12 +152,28 @@ func (c *Client) checkSuccession(stored *chainRecord) error {
 	return nil
 }
 
-// checkStoredChain fails if the store has moved to a successor. A halted chain yields no new block, so
-// saveProgress would never notice.
-func (c *Client) checkStoredChain() error {
-	stored, err := loadRecord[chainRecord](c.config.Store, chainRecordKey, uncheckedVersion)
-	if stored != nil && stored.ChainID != c.chain.ID {
-		return &StoreChainError{stored.ChainID, errStoreMoved}
+// verifyPredecessorCertificate checks the part of a successor genesis that its hash does not cover, if the store or
+// Config.Predecessors has the predecessor. A false certificate in the cache would block the move to the successor for good.
+func (g *genesisStore) verifyPredecessorCertificate(genesis *protocol.LightGenesis) error {
+	if predecessorID := genesis.Spec.Predecessor.ChainID; predecessorID != (protocol.Hash{}) {
+		if _, predecessor, err := g.loadPredecessor(predecessorID); err == nil {
+			return genesis.VerifySuccession(predecessor, nil)
+		}
 	}
-	return err
+	return nil
+}
+
+// readGenesisTimestampMS returns a time that no transfer of a predecessor follows. The genesis's own timestamp may precede
+// the predecessor's last one, if the clocks of that chain were ahead.
+func (g *genesisStore) readGenesisTimestampMS() uint64 {
+	c := g.view
+	if c.chain.Predecessor.ChainID == (protocol.Hash{}) {
+		return c.chain.TimestampMS
+	}
+	var last protocol.Certificate
+	genesis, _, err := loadGenesis(c.config.Store, c.chain.ID)
+	if err != nil || protocol.Decode(genesis.PredecessorCertificate, &last) != nil || last.Header.Hash() != c.chain.Predecessor.HeaderHash {
+		return c.chain.TimestampMS
+	}
+	return max(c.chain.TimestampMS, last.Header.TimestampMS)
 }

@@ -47,6 +47,13 @@ type WatchOptions struct {
 	UpdateSize int
 }
 
+// accountWatch is one call of WatchPayments.
+type accountWatch struct {
+	client  *Client
+	address protocol.Address
+	options *WatchOptions
+}
+
 // WatchPayments passes each final transfer of address to options.OnUpdate, in order and without a gap or a duplicate,
 // whichever endpoints serve it. It returns when ctx ends, after a conflict, or with an error of OnUpdate or the Store,
 // or with ErrLateStart.
@@ -58,10 +65,11 @@ func (c *Client) WatchPayments(ctx context.Context, address protocol.Address, op
 	if options.OnError == nil {
 		options.OnError = func(error) {}
 	}
+	w := &accountWatch{c, address, &options}
 	if options.Start == nil {
-		return c.watchFromStore(ctx, address, options)
+		return w.watchFromStore(ctx)
 	}
-	position, err := c.rebaseCheckpoint(address, *options.Start)
+	position, err := c.checkpoints.rebaseCheckpoint(address, *options.Start)
 	if err != nil {
 		return err
 	}
@@ -75,7 +83,7 @@ func (c *Client) WatchPayments(ctx context.Context, address protocol.Address, op
 		var genesisError error
 		if isOnPredecessor {
 			var genesis Checkpoint
-			if genesis, genesisError = c.requestGenesisCheckpoint(ctx, address); genesisError == nil && genesis.hasStateOf(position) {
+			if genesis, genesisError = c.checkpoints.requestGenesisCheckpoint(ctx, address); genesisError == nil && genesis.hasStateOf(position) {
 				isOnPredecessor = false
 			} else if genesisError == nil && options.AllowGap {
 				position, isOnPredecessor, options.OnUpdate = genesis, false, markFirstUpdateAsGap(options.OnUpdate)
@@ -83,7 +91,7 @@ func (c *Client) WatchPayments(ctx context.Context, address protocol.Address, op
 		}
 		// The newest part has no cursor, and is read together with any later transfers.
 		if last := len(backlog) - 1; last > 0 {
-			if statement, err = c.readBacklogPart(ctx, position, backlog[last]); err == nil {
+			if statement, err = w.readBacklogPart(ctx, position, backlog[last]); err == nil {
 				statement.backlog, statement.HasMore = backlog[:last], true
 			} else {
 				c.endpoints.recordFailure(backlog[last].endpoint)
@@ -95,7 +103,7 @@ func (c *Client) WatchPayments(ctx context.Context, address protocol.Address, op
 			case isOnPredecessor:
 				err = fmt.Errorf("%w: a failed transfer burned a balance below its fee, which can hide earlier credits", ErrUnexplainedBalance)
 			default:
-				if position, err = c.scanBlocks(ctx, statement, &options); err != nil {
+				if position, err = w.scanBlocks(ctx, statement); err != nil {
 					return err
 				}
 				source = nil
@@ -107,9 +115,9 @@ func (c *Client) WatchPayments(ctx context.Context, address protocol.Address, op
 			if err != nil && ctx.Err() == nil {
 				options.OnError(err)
 			}
-		} else if statement, err = c.pollStatement(ctx, source, position, &options); err != nil {
+		} else if statement, err = w.pollStatement(ctx, source, position); err != nil {
 			c.endpoints.recordFailure(source)
-		} else if retries = newWatchBackoff(); !c.agreesWithClock(statement.End.TimestampMS) {
+		} else if retries = newWatchBackoff(); !c.clock.agreesWithClock(statement.End.TimestampMS) {
 			source = nil // it may lag, so all endpoints are compared again
 		}
 		if err != nil {
@@ -121,7 +129,7 @@ func (c *Client) WatchPayments(ctx context.Context, address protocol.Address, op
 		if err := options.OnUpdate(statement); err != nil {
 			return err
 		}
-		if position, isOnPredecessor = statement.End, false; len(statement.Entries) == 0 && !c.isRecent(position.TimestampMS) && (!c.waitForProgress(ctx) || !c.isRecent(position.TimestampMS)) && ctx.Err() == nil {
+		if position, isOnPredecessor = statement.End, false; len(statement.Entries) == 0 && !c.clock.isRecent(position.TimestampMS) && (!c.waitForProgress(ctx) || !c.clock.isRecent(position.TimestampMS)) && ctx.Err() == nil {
 			options.OnError(fmt.Errorf("%w: no endpoint serves the transfers after number %d", ErrHalted, position.Number))
 		}
 	}
@@ -141,7 +149,8 @@ func markFirstUpdateAsGap(onUpdate func(*Statement) error) func(*Statement) erro
 func newWatchBackoff() backoff { return backoff{minRetryDelay / 4, maxRetryDelay} }
 
 // pollStatement fails for every answer that another endpoint may improve.
-func (c *Client) pollStatement(ctx context.Context, endpoint *Endpoint, start Checkpoint, options *WatchOptions) (*Statement, error) {
+func (w *accountWatch) pollStatement(ctx context.Context, endpoint *Endpoint, start Checkpoint) (*Statement, error) {
+	c, options := w.client, w.options
 	startTime, timeout := time.Now(), options.PollTimeout
 	pollContext, cancel := context.WithTimeout(ctx, timeout+requestTimeout/4)
 	defer cancel()
@@ -153,12 +162,12 @@ func (c *Client) pollStatement(ctx context.Context, endpoint *Endpoint, start Ch
 	if err != nil {
 		return nil, err
 	}
-	isRecent := c.isRecent(reader.account.Certificate.Header.TimestampMS) // The later pages may take any time.
+	isRecent := c.clock.isRecent(reader.account.Certificate.Header.TimestampMS) // The later pages may take any time.
 	reader.partSize = options.UpdateSize
-	if err := c.readLaterPages(ctx, reader); err != nil {
+	if err := reader.readLaterPages(ctx); err != nil {
 		return nil, err
 	}
-	statement, err := c.replayHistory(reader)
+	statement, err := reader.replayHistory()
 	if err == nil && (!statement.IsComplete || !isRecent || len(reader.Receipts) == 0 && time.Since(startTime) < timeout/2) {
 		err = errors.New("the answer is unproved, old or early")
 	}
@@ -166,8 +175,9 @@ func (c *Client) pollStatement(ctx context.Context, endpoint *Endpoint, start Ch
 }
 
 // watchFromStore runs a watch whose position is in the client's store.
-func (c *Client) watchFromStore(ctx context.Context, address protocol.Address, options WatchOptions) error {
-	store, key, onUpdate := c.config.Store, formatWatchKey(address), options.OnUpdate
+func (w *accountWatch) watchFromStore(ctx context.Context) error {
+	address, options := w.address, w.options
+	store, key, onUpdate := w.client.config.Store, formatWatchKey(address), options.OnUpdate
 	if options.IgnoreStoredPosition {
 		store = &MemoryStore{}
 	}
@@ -178,7 +188,7 @@ func (c *Client) watchFromStore(ctx context.Context, address protocol.Address, o
 	}
 	defer unlock()
 	if options.Start, err = loadRecord[Checkpoint](store, key, recordVersion); options.Start == nil && err == nil {
-		options.Start, err = c.saveFirstPosition(ctx, store, address, &options)
+		options.Start, err = w.saveFirstPosition(ctx, store)
 	}
 	if err != nil {
 		return err
@@ -189,5 +199,5 @@ func (c *Client) watchFromStore(ctx context.Context, address protocol.Address, o
 		}
 		return saveRecord(store, key, statement.End)
 	}
-	return c.WatchPayments(ctx, address, options)
+	return w.client.WatchPayments(ctx, address, *options)
 }

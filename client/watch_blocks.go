@@ -21,7 +21,8 @@ const (
 
 // scanBlocks passes the transfers up to the last underpaid fee of unproved to options.OnUpdate, and returns the position after them.
 // No account proof shows a credit that such a fee burned, so it reads every block. Its only error is that of OnUpdate.
-func (c *Client) scanBlocks(ctx context.Context, unproved *Statement, options *WatchOptions) (position Checkpoint, _ error) {
+func (w *accountWatch) scanBlocks(ctx context.Context, unproved *Statement) (position Checkpoint, _ error) {
+	options := w.options
 	known, lastNumber := map[protocol.Hash]*Receipt{}, uint64(0)
 	for _, entry := range unproved.Entries {
 		if known[entry.ID] = entry.Receipt; entry.isFeeUnderpaid {
@@ -30,8 +31,8 @@ func (c *Client) scanBlocks(ctx context.Context, unproved *Statement, options *W
 	}
 	position = unproved.Start
 	var run blockRun
-	for retries := newWatchBackoff(); position.Number < lastNumber && cmp.Or(ctx.Err(), c.alarm.Err()) == nil; {
-		statement, err := c.readBlockRun(ctx, &run, position, min(position.Number+scanBlockCount, lastNumber), known)
+	for retries := newWatchBackoff(); position.Number < lastNumber && cmp.Or(ctx.Err(), w.client.alarm.Err()) == nil; {
+		statement, err := w.readBlockRun(ctx, &run, position, min(position.Number+scanBlockCount, lastNumber), known)
 		if err != nil {
 			if ctx.Err() == nil {
 				options.OnError(fmt.Errorf("a failed transfer of number %d burned a balance below its fee, so only the blocks after number %d prove the credits: %w", lastNumber, position.Number, err))
@@ -59,9 +60,10 @@ type blockRun struct {
 }
 
 // readBlockRun returns the account's transfers in the blocks after start and up to lastNumber. It requests the receipts that known lacks.
-func (c *Client) readBlockRun(ctx context.Context, run *blockRun, start Checkpoint, lastNumber uint64, known map[protocol.Hash]*Receipt) (*Statement, error) {
+func (w *accountWatch) readBlockRun(ctx context.Context, run *blockRun, start Checkpoint, lastNumber uint64, known map[protocol.Hash]*Receipt) (*Statement, error) {
+	c := w.client
 	if run.last == nil {
-		last, err := c.requestCertificate(ctx, lastNumber)
+		last, err := c.certificates.requestCertificate(ctx, lastNumber)
 		if err != nil {
 			return nil, err
 		}

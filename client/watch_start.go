@@ -75,7 +75,8 @@ func (c *Client) StartWatch(ctx context.Context, address protocol.Address) (Chec
 
 // saveFirstPosition starts a watch whose caller may have handed out the address at the call. It stores the time of that call
 // before any request, so that a restart does not move it.
-func (c *Client) saveFirstPosition(ctx context.Context, store Store, address protocol.Address, options *WatchOptions) (*Checkpoint, error) {
+func (w *accountWatch) saveFirstPosition(ctx context.Context, store Store) (*Checkpoint, error) {
+	address, options := w.address, w.options
 	key := "watch-start-" + address.Hex()
 	callTime, err := loadRecord[time.Time](store, key, recordVersion)
 	isRetry := options.IsRetry || callTime != nil
@@ -85,10 +86,10 @@ func (c *Client) saveFirstPosition(ctx context.Context, store Store, address pro
 	}
 	for retries := newWatchBackoff(); err == nil; isRetry = true {
 		var position Checkpoint
-		if position, err = c.requestFirstPosition(ctx, address, *callTime, isRetry); err == nil {
+		if position, err = w.requestFirstPosition(ctx, *callTime, isRetry); err == nil {
 			return &position, saveRecord(store, formatWatchKey(address), position)
 		}
-		if err = cmp.Or(context.Cause(c.alarm), ctx.Err(), err); errors.Is(err, ErrWatchNotStarted) {
+		if err = cmp.Or(context.Cause(w.client.alarm), ctx.Err(), err); errors.Is(err, ErrWatchNotStarted) {
 			options.OnError(err)
 			retries.sleep(ctx, err)
 			err = nil
@@ -99,7 +100,8 @@ func (c *Client) saveFirstPosition(ctx context.Context, store Store, address pro
 
 // rewindToCall returns the state after the last block that was built before callTime. latest arrived delay after that time.
 // It undoes the later blocks, which it reads whole, so that no endpoint can omit a transfer. isExact is false if it cannot.
-func (c *Client) rewindToCall(ctx context.Context, latest *Account, callTime time.Time, delay time.Duration) (state Checkpoint, isExact bool) {
+func (w *accountWatch) rewindToCall(ctx context.Context, latest *Account, callTime time.Time, delay time.Duration) (state Checkpoint, isExact bool) {
+	c := w.client
 	state, header := latest.GetCheckpoint(), &latest.Certificate.Header
 	isClockAhead := !latest.isStale && c.CheckTimestamp(header) != nil
 	// Without the local clock, the later blocks must span delay: by their timestamps, and by their count at half of the interval.
@@ -119,7 +121,7 @@ func (c *Client) rewindToCall(ctx context.Context, latest *Account, callTime tim
 				return state, false
 			}
 		}
-		if header, err = c.requestHeader(ctx, header.Number-1); err != nil || header.Hash() != block.Header.ParentHash {
+		if header, err = c.certificates.requestHeader(ctx, header.Number-1); err != nil || header.Hash() != block.Header.ParentHash {
 			return state, false
 		}
 		hash, state.Number, state.TimestampMS = block.Header.ParentHash, header.Number, header.TimestampMS
@@ -127,11 +129,11 @@ func (c *Client) rewindToCall(ctx context.Context, latest *Account, callTime tim
 	return state, true
 }
 
-func (c *Client) requestHeader(ctx context.Context, number uint64) (*protocol.Header, error) {
+func (r *certificateReader) requestHeader(ctx context.Context, number uint64) (*protocol.Header, error) {
 	if number == 0 {
-		return &c.chain.GenesisCertificate().Header, nil
+		return &r.client.chain.GenesisCertificate().Header, nil
 	}
-	certificate, err := c.requestCertificate(ctx, number)
+	certificate, err := r.requestCertificate(ctx, number)
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +142,8 @@ func (c *Client) requestHeader(ctx context.Context, number uint64) (*protocol.He
 
 // requestFirstPosition returns the state at callTime if the first attempt gets the latest one in time. Otherwise only the genesis state
 // is known to precede callTime. It is refused if a transfer lies between the two, which the caller may have processed already.
-func (c *Client) requestFirstPosition(ctx context.Context, address protocol.Address, callTime time.Time, isRetry bool) (Checkpoint, error) {
+func (w *accountWatch) requestFirstPosition(ctx context.Context, callTime time.Time, isRetry bool) (Checkpoint, error) {
+	c, address := w.client, w.address
 	account, err := c.requestWatchedAccount(ctx, address)
 	if err != nil {
 		return Checkpoint{}, err
@@ -150,11 +153,11 @@ func (c *Client) requestFirstPosition(ctx context.Context, address protocol.Addr
 		return latest, nil
 	}
 	if !isRetry && delay <= maxStartDelay {
-		if position, isExact := c.rewindToCall(ctx, account, callTime, delay); isExact {
+		if position, isExact := w.rewindToCall(ctx, account, callTime, delay); isExact {
 			return position, nil
 		}
 	}
-	genesis, _ := c.requestGenesisCheckpoint(ctx, address)
+	genesis, _ := c.checkpoints.requestGenesisCheckpoint(ctx, address)
 	statement, _, err := c.requestStatement(ctx, genesis, latest.Number, defaultUpdateSize)
 	callTimeMS := latest.TimestampMS - min(latest.TimestampMS, uint64(delay.Milliseconds())) // on the chain's clock
 	switch {
