@@ -348,3 +348,7 @@ One of five generators missed its start in four runs, which explains the offered
 **Wrong guess: keeping the memory gains nothing.** Kernel time rose, and clearing and copying memory went from 11 to 19% of a producer's profile, so a page that the guest has touched is not cheap on these machines either, or the runtime had returned it.
 Some gateways were still touching theirs when the load began. What the slow runs of both visits share is stolen time: 12 to 25% on average, against 4% in the run that carried 170,000/s.
 Blocks also held only 100,000 while the backlog was seconds deep and the producers were a third idle.
+
+## 20,000 separate hosts
+
+**Question.** Do 20,000 real processes (`leaves-full-size.json`) start, keep one block a second and survive churn, and what grows with the pool's size that 4,000 did not show? One machine holds under 1,500.
