@@ -58,6 +58,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Address gossip](address-gossip.md)
 - [Leaf hosts](leaf-hosts.md)
 - [A start with slow leaves](cold-start.md)
+- [Queries that every leaf answers alone](queries-of-every-leaf.md)
 - [One working uplink did not suffice](single-uplink.md)
 
 ## Lists, fraud proofs and recovery

@@ -103,7 +103,7 @@ func (p *Producer) HandleConnect(peer wire.Peer) {
 	default:
 		p.certifier.SetConnected(peer, true)
 		p.announcer.handleConnect(peer)
-		p.clock.HandleConnect()
+		p.clock.HandleConnect(peer)
 		for _, session := range p.sessions {
 			if message := p.certifier.GetSealedBlock(session.Instance, 0); message != nil {
 				p.node.Network.Send(message, peer)

@@ -3,13 +3,17 @@ package producer
 import (
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
+	"github.com/sitarapay/bucketchain/internal/consensus/pool"
 	"github.com/sitarapay/bucketchain/internal/monitoring/health"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 const (
 	probeInterval = 500 * time.Millisecond
-	// maxProbeAge is how long a message shows that a host is running.
+	// maxProbedLeafCount bounds the leaves of one round, because a probe is only a diagnosis and must not prolong the stall.
+	maxProbedLeafCount = 256
+	// maxProbeAge is how long a message shows that a host is running. A leaf's also lasts until its next turn.
 	maxProbeAge = 3 * time.Second
 )
 
@@ -17,8 +21,9 @@ const (
 // There the producer sends a clock query to each silent host whose state matters to operators.
 type prober struct {
 	producer *Producer
-	// nextProbe is an uptime.
-	nextProbe time.Duration
+	// probes is the query of the hosts of epoch, or nil.
+	epoch  *membership.Epoch
+	probes *pool.Collection
 	// lastMessageTimes holds the uptime of each peer's latest message.
 	lastMessageTimes map[wire.Peer]time.Duration
 }
@@ -44,19 +49,29 @@ func (r *prober) isHeardWithin(host wire.Peer, maxAge time.Duration) bool {
 
 func (r *prober) probeHostsIfDue() {
 	p := r.producer
-	if !r.isSealOverdue() || !p.node.IsTimerDue(&r.nextProbe, probeInterval) {
+	if !r.isSealOverdue() {
 		return
 	}
-	epoch := p.node.GetCurrentEpoch()
-	p.node.Broadcast(epoch, &wire.ClockQuery{}, func(index int) bool {
-		host := epoch.HostPeers[index]
-		isNeeded := r.hasMissedVote(host) || p.certifier.IsAbsent(host)
-		return isNeeded && !r.isHeardWithin(host, probeInterval)
-	})
+	if epoch := p.node.GetCurrentEpoch(); epoch != r.epoch {
+		r.epoch, r.probes = epoch, p.node.CollectQuorum(pool.Query{
+			Epoch: epoch, BuildRequest: func() wire.Message { return &wire.ClockQuery{} },
+			Backoff: pool.Backoff{Initial: probeInterval, Max: probeInterval}, MaxLeafCount: maxProbedLeafCount,
+			IsMissing: func(index int) bool {
+				host := epoch.HostPeers[index]
+				isNeeded := r.hasMissedVote(host) || p.certifier.IsAbsent(host)
+				return isNeeded && !r.isHeardWithin(host, probeInterval)
+			},
+		})
+	}
+	r.probes.Poll(p.node.Uptime)
 }
 
 func (r *prober) hasAnsweredProbe(peer wire.Peer) bool {
-	return !r.producer.node.Directory.IsProducer(peer) && r.isHeardWithin(peer, maxProbeAge) && r.isSealOverdue()
+	node, maxAge := r.producer.node, maxProbeAge
+	if node.Overlay.IsLeaf(peer) {
+		maxAge += time.Duration(len(node.GetCurrentEpoch().Hosts)/maxProbedLeafCount) * probeInterval
+	}
+	return !node.Directory.IsProducer(peer) && r.isHeardWithin(peer, maxAge) && r.isSealOverdue()
 }
 
 // isAbsent reports whether a producer is suspected, or a host is disconnected or overdue with a vote.

@@ -111,6 +111,9 @@ func (t *Answers[Answer]) HasQuorum() bool { return t.CountStake(nil) >= t.epoch
 // FindQuorumAnswer returns the answer that completes a pool quorum when the matching ones are taken in ascending
 // order of compare, or nil if they have less stake.
 func (t *Answers[Answer]) FindQuorumAnswer(isMatch func(*Answer) bool, compare func(left, right *Answer) int) *Answer {
+	if t.CountStake(isMatch) < t.epoch.PoolQuorum() {
+		return nil
+	}
 	entries := slices.DeleteFunc(slices.Clone(t.entries), func(other *entry[Answer]) bool { return !isMatch(other.answer) })
 	slices.SortFunc(entries, func(left, right *entry[Answer]) int { return compare(left.answer, right.answer) })
 	stake := 0

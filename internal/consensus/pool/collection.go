@@ -24,6 +24,9 @@ type Query struct {
 	// StartTime is when the first round is due, on the clock whose values Poll receives.
 	StartTime time.Duration
 	Backoff   Backoff
+	// MaxLeafCount, if positive, bounds the leaves of one round. Each round then continues where the last one ended.
+	// It is for answers that no mesh host adds up (journal/queries-of-every-leaf.md).
+	MaxLeafCount int
 }
 
 // Collection repeats a query to the hosts whose answer is missing. It has no timer, so it ends when its owner stops calling Poll.
@@ -34,6 +37,8 @@ type Collection struct {
 	// firstTime is that of the first round.
 	firstTime  time.Duration
 	roundCount int
+	// nextHost is the index at which the next round starts to count leaves.
+	nextHost int
 }
 
 // CollectQuorum returns the collection of query. It sends nothing before Poll.
@@ -64,11 +69,26 @@ func (c *Collection) Poll(now time.Duration) {
 		}
 	}
 	c.roundCount++
-	c.messenger.Broadcast(c.query.Epoch, c.query.BuildRequest(), c.query.IsMissing)
+	request := c.query.BuildRequest()
+	c.messenger.Broadcast(c.query.Epoch, request, c.selectHosts())
 }
 
-// ResetTimer makes the next round due.
-func (c *Collection) ResetTimer() { c.nextTime = 0 }
+// selectHosts returns the predicate of a round's recipients: the missing mesh hosts, and the next MaxLeafCount missing leaves.
+func (c *Collection) selectHosts() func(host int) bool {
+	if c.query.MaxLeafCount <= 0 {
+		return c.query.IsMissing
+	}
+	peers, overlay := c.query.Epoch.HostPeers, c.messenger.topology.Overlay
+	isSelected, firstHost, leafCount := make([]bool, len(peers)), c.nextHost, 0
+	for offset := range peers {
+		host := (firstHost + offset) % len(peers)
+		isLeaf := overlay.IsLeaf(peers[host])
+		if isSelected[host] = (!isLeaf || leafCount < c.query.MaxLeafCount) && c.query.IsMissing(host); isSelected[host] && isLeaf {
+			leafCount, c.nextHost = leafCount+1, host+1
+		}
+	}
+	return func(host int) bool { return isSelected[host] }
+}
 
 // ResendRequest repeats the request outside the rounds to a peer that has connected, if its answer is missing.
 func (c *Collection) ResendRequest(peer wire.Peer) {

@@ -155,3 +155,25 @@ func TestOneVerifierCollectsInTwoEpochs(t *testing.T) {
 		t.Errorf("%d of %d epochs have a valid quorum", validCount, len(epochs))
 	}
 }
+
+func TestCollectionLimitsTheLeavesOfARoundAndReachesAll(t *testing.T) {
+	chain, network := testchain.New(testchain.NewOptions()).Chain, &recordingNetwork{}
+	directory := membership.NewChainDirectory(chain)
+	epoch := directory.GetGenesisEpoch()
+	messenger := NewMessenger(epoch.ProducerPeers[0], network, nil)
+	messenger.SetTopology(Topology{Directory: directory, Overlay: directory.NewOverlay(func(peer wire.Peer) bool { return epoch.GetHostIndex(peer) < 1 }, nil)})
+	collection := messenger.CollectQuorum(Query{
+		Epoch: epoch, BuildRequest: func() wire.Message { return &wire.ClockQuery{} }, IsMissing: func(host int) bool { return host != 2 }, MaxLeafCount: 3,
+	})
+	var hosts [][]int
+	for round := range 3 {
+		collection.Poll(0)
+		hosts = append(hosts, nil)
+		for _, peer := range network.recipients[round] {
+			hosts[round] = append(hosts[round], epoch.GetHostIndex(peer))
+		}
+	}
+	if actual, expected := fmt.Sprint(hosts), "[[0 1 3 4] [0 1 3 5] [0 1 4 5]]"; actual != expected {
+		t.Errorf("the rounds went to the hosts %s, expected %s", actual, expected)
+	}
+}

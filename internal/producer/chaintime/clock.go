@@ -25,6 +25,8 @@ const (
 	queryInterval = 500 * time.Millisecond
 	// maxAnswerAge is the time after which a host's answer is ignored, because its clock may have been corrected.
 	maxAnswerAge = 10 * time.Second
+	// sweepRoundCount rounds reach every leaf, well within maxAnswerAge, unless each would have under minRoundLeafCount.
+	sweepRoundCount, minRoundLeafCount = 14, 256
 	// stepDelay is how long a forward step of the own clock must last before hosts may confirm it, because they may
 	// share its time source.
 	stepDelay   = 30 * time.Second
@@ -38,6 +40,8 @@ type reading struct {
 	unixMS  int64
 	elapsed time.Duration
 }
+
+func (r *reading) isCurrent(elapsed time.Duration) bool { return elapsed-r.elapsed <= maxAnswerAge }
 
 // Clock is a producer's reference time. Its methods run on the loop.
 type Clock struct {
@@ -91,9 +95,10 @@ func (c *Clock) startQueries(epoch *membership.Epoch) {
 	c.epoch, c.toleranceMS, c.answers = epoch, max(epoch.MaxClockDrift()/2, minTolerance).Milliseconds(), pool.NewAnswers[reading](epoch)
 	c.queries = c.CollectQuorum(pool.Query{
 		Epoch: epoch, BuildRequest: func() wire.Message { return &wire.ClockQuery{} }, Backoff: pool.Backoff{Initial: queryInterval, Max: queryInterval},
+		MaxLeafCount: max(len(epoch.Hosts)/sweepRoundCount, minRoundLeafCount),
 		IsMissing: func(host int) bool {
 			answer := c.answers.GetAnswer(host)
-			return answer == nil || !c.isCurrent(answer) || c.extrapolateTime(*answer) < c.neededMS
+			return answer == nil || !answer.isCurrent(c.Loop.Elapsed()) || c.extrapolateTime(*answer) < c.neededMS
 		},
 	})
 }
@@ -103,11 +108,11 @@ func (c *Clock) HandleAnswer(sender wire.Peer, answer *wire.ClockAnswer) {
 	c.answers.SetAnswer(sender, &reading{min(max(answer.UnixMS, 0), maxUnixMS), c.Loop.Elapsed()})
 }
 
-// HandleConnect makes the next query due, because a host that was absent may complete the quorum.
-func (c *Clock) HandleConnect() { c.queries.ResetTimer() }
-
-func (c *Clock) isCurrent(answer *reading) bool {
-	return c.Loop.Elapsed()-answer.elapsed <= maxAnswerAge
+// HandleConnect repeats a running query to peer, because a host that was absent may complete the quorum.
+func (c *Clock) HandleConnect(peer wire.Peer) {
+	if !c.queries.IsDue(c.Uptime) {
+		c.queries.ResendRequest(peer)
+	}
 }
 
 // getQuorumTime returns the latest time that the clocks of a pool quorum have reached, if one has answered.
@@ -116,7 +121,8 @@ func (c *Clock) getQuorumTime() (unixMS int64, exists bool) {
 	if c.isStepRecent() {
 		return 0, false
 	}
-	answer := c.answers.FindQuorumAnswer(c.isCurrent, func(a, b *reading) int {
+	elapsed := c.Loop.Elapsed()
+	answer := c.answers.FindQuorumAnswer(func(answer *reading) bool { return answer.isCurrent(elapsed) }, func(a, b *reading) int {
 		return cmp.Compare(b.unixMS-b.elapsed.Milliseconds(), a.unixMS-a.elapsed.Milliseconds())
 	})
 	if answer == nil {

@@ -1,0 +1,39 @@
+# Queries that every leaf answers alone
+
+## Problem
+
+The first start of 20,000 real processes (commit 68457867, `leaves-full-size.json`) sealed no block in 110 s. The simulation had started them in 0.4 s, because its genesis is new.
+The real genesis was minutes old, so the first timestamp needed [the clocks of a pool quorum](bugs/future-timestamp-halt.md). So does any start after a halt of over 30 s.
+
+| A producer, in those 110 s | Measured |
+|---|---|
+| Envelopes received | 1.7 million, or 11,000 a second, at 75,000 TCP segments a second each way |
+| Event loop | 94% busy. Over half of that sorted all answers, 18 ms for each heartbeat |
+| Effect | Producers lost each other's heartbeats, and answers expired after 10 s before a quorum had arrived |
+
+A round went to every host without a current answer. Rounds were 500 ms apart, but each of 7,000 new connections made the next one due. No mesh host adds up clock answers, so each leaf's answer is a signed envelope on two paths.
+The probe of absent hosts in a stall has the same form, and would have sent 6,000 queries twice a second with 30% of the leaves paused.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| A longer delay between rounds | One round is 4 to 5 s of a producer's capacity. Its burst overflows the queues, and the repetition comes after the first answers have expired |
+| A random sample of the pool | Its quorum can hold while the pool's does not, and the sealed timestamp then halts finality |
+| Signed claims "my clock has reached T", added up by mesh hosts | The least traffic, but a new signed message, and a producer whose clock is ahead would not learn the hosts' time |
+| **A limit on the leaves of a round, which continues where the last one ended** | Chosen. The rule and its quorum do not change |
+
+A clock round has a fourteenth of the hosts, and at least 256 leaves, so a pass takes 7 s of the answers' 10. A probe round has 256 leaves, and a leaf's answer counts until its next turn.
+A host that connects gets the running query alone. The answers are sorted only once a quorum is current.
+
+**Safety.** A later query is a message delay, which the network could always cause.
+
+## Result
+
+`TestClockQueriesAfterALongHaltAreSpread`, with 1,000 simulated hosts: a producer's peak of clock answers in 500 ms fell from 2,425 to 690, and two blocks took 2.3 s in place of 1.3.
+[Where the time goes](where-the-time-goes.md#20000-separate-hosts) has the real processes.
+
+## A second fault of that run
+
+`genesis test` pins one host, so all 19,000 leaves were to connect to one process. It was not listening, and by the budget of `descriptors.go` it had refused to start under a limit of 20,000 open files. In the run with 4,000 hosts, that one core had served every leaf's repeated list requests.
+The layouts now pin a host for every 500 leaves.
