@@ -9,6 +9,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // invoiceSearch finds a payment request's transfers in its recipient's statement.
@@ -19,36 +20,71 @@ type invoiceSearch struct {
 	terms    *wallet.InvoiceView
 	receipts []*client.Receipt
 	end      client.Checkpoint
+	// predecessorEndpoints serve the chains from that of the request up to the pinned one.
+	predecessorEndpoints []string
 }
 
 func addInvoiceSearchFlags(command *cobra.Command, network *walletNetworkFlags) *invoiceSearch {
 	search := &invoiceSearch{network: network}
 	command.Flags().Var(&search.from, "from", "a block number, date or time before the request was made (default: the account's creation)")
+	command.Flags().StringSliceVar(&search.predecessorEndpoints, "predecessor-endpoints", nil, "for a request of an earlier chain, API `URLs` of archives of that chain and of any between it and this one")
 	return search
 }
 
 // readStatement fails unless proofs show that no transfer from --from to a recent block is missing.
 func (s *invoiceSearch) readStatement(ctx context.Context, lightClient *client.Client) (err error) {
-	if _, err := lightClient.BuildInvoiceRequest(s.invoice); err != nil {
+	if s.terms, err = wallet.NewInvoiceView(s.invoice, lightClient.Chain().GetUnit()); err != nil {
 		return err
 	}
-	// The request names this chain, so the range need not reach a predecessor.
-	options := client.StatementOptions{FromTime: s.from.startTime, FromNumber: max(s.from.number, 1)}
-	if options.Start, err = readGenesisCheckpoint(lightClient.Chain(), s.network.locateGenesis(), s.invoice.Recipient); err != nil {
+	if err := s.readPredecessors(ctx, lightClient.Chain()); err != nil {
 		return err
+	}
+	start, err := readGenesisCheckpoint(lightClient.Chain(), s.network.locateGenesis(), s.invoice.Recipient)
+	if err == nil {
+		s.end, err = s.addReceipts(ctx, lightClient, client.StatementOptions{Start: start})
+	}
+	return addFlagHint(err)
+}
+
+// readPredecessors reads the statements of the chains before successor, back to that of the request. Each may hold a payment or its refund.
+func (s *invoiceSearch) readPredecessors(ctx context.Context, successor *protocol.Chain) error {
+	if successor.ID == s.invoice.ChainID {
+		return nil
+	}
+	last := successor.Predecessor
+	if last.ChainID == (protocol.Hash{}) {
+		return fmt.Errorf("%w: it is for chain %s, which is neither this wallet's chain nor a predecessor of it", client.ErrInvalidInvoice, s.invoice.ChainID)
+	} else if len(s.predecessorEndpoints) == 0 {
+		return fmt.Errorf("the request is for chain %s, and this wallet is on %s; if that chain is a predecessor, pass its archive as --predecessor-endpoints", s.invoice.ChainID, successor.ID)
+	}
+	archive, err := client.Open(ctx, client.Config{GenesisHash: last.ChainID, Endpoints: s.predecessorEndpoints, Store: &client.MemoryStore{}})
+	if err == nil && last.Number > 0 {
+		// The successor reverts any block after last.Number.
+		_, err = s.addReceipts(ctx, archive, client.StatementOptions{ToNumber: last.Number})
+	}
+	if err != nil {
+		return fmt.Errorf("reading chain %s up to number %d from --predecessor-endpoints: %w", last.ChainID, last.Number, err)
+	}
+	return s.readPredecessors(ctx, archive.Chain())
+}
+
+// addReceipts adds the statement of one chain from --from, and returns its end. A block number in that flag is of the request's chain.
+func (s *invoiceSearch) addReceipts(ctx context.Context, lightClient *client.Client, options client.StatementOptions) (end client.Checkpoint, _ error) {
+	if options.FromTime, options.FromNumber = s.from.startTime, 1; lightClient.Chain().ID == s.invoice.ChainID {
+		options.FromNumber = max(s.from.number, 1)
 	}
 	statement, err := lightClient.GetStatement(ctx, s.invoice.Recipient, options)
 	if err != nil {
-		return addFlagHint(err)
+		return end, err
+	} else if statement.IsRangeOpen {
+		return end, fmt.Errorf("the latest final block is %d", statement.End.Number)
 	} else if !statement.IsComplete {
-		return errUnprovedStatement
+		return end, errUnprovedStatement
 	}
 	for _, entry := range statement.Entries {
 		s.receipts = append(s.receipts, entry.Receipt)
 	}
-	s.end = statement.End
-	s.terms, err = wallet.NewInvoiceView(s.invoice, lightClient.Chain().GetUnit())
-	return err
+	return statement.End, nil
 }
 
 func (s *invoiceSearch) buildView() *wallet.InvoiceStatusView {

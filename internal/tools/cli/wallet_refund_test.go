@@ -36,6 +36,47 @@ func TestNewWalletsPayAndRefundARequestOnASuccessor(t *testing.T) {
 	successor.requireBalanceChange(2, 0)
 }
 
+func TestRequestOfAPredecessorIsRefundedOnceFromTheArchivesOfEveryEarlierChain(t *testing.T) {
+	first := newFixture(t)
+	uri := first.createPaymentRequest()
+	pay := func(f *fixture, account string) {
+		f.requireOutput(buildArguments("wallet send --test-account "+account, f.walletFlags, "--request", uri))
+	}
+	pay(first, "0")
+	pay(first, "2")
+	first.requireOutput(buildArguments("wallet refund --test-account 1", first.walletFlags, uri))
+	pay(first, "3")
+	first.SetHalted(true)
+	last := first.GetLatestBlock()
+	first.SetHalted(false)
+	pay(first, "4") // The successor reverts this payment.
+	first.SetHalted(true)
+
+	second := startFixture(t, testchain.NewSuccessor(testapi.NewOptions(), last))
+	buildRefund := func(f *fixture, archives ...*fixture) []string {
+		arguments := buildArguments("wallet refund --test-account 1 --new-id", f.networkFlags, "--state-dir", t.TempDir(), uri)
+		for _, archive := range archives {
+			arguments = append(arguments, "--predecessor-endpoints", archive.Producers[0].URL)
+		}
+		return arguments
+	}
+	second.requireFailure("pass its archive as --predecessor-endpoints", buildRefund(second))
+	second.requireOutput(buildRefund(second, first))
+	second.SetHalted(true)
+
+	third := startFixture(t, testchain.NewSuccessor(testapi.NewOptions(), second.GetLatestBlock()))
+	third.requireFailure("reading chain "+second.Chain.ID.String(), buildRefund(third, first))
+	third.requireOutput(buildRefund(third, first, second))
+	third.requireBalanceChange(0, -250)
+	third.requireBalanceChange(1, 250)
+	third.requireOutput(append(buildRefund(third, first, second), "--all"))
+	for account := range uint64(5) {
+		third.requireBalanceChange(account, 0)
+	}
+	foreign := strings.Replace(uri, first.Chain.ID.String(), strings.Repeat("1", 64), 1)
+	second.requireFailure("neither this wallet's chain nor a predecessor", buildArguments("wallet request-status", second.walletFlags, "--predecessor-endpoints", first.Producers[0].URL, foreign))
+}
+
 func TestSponsorPaysTheFeeOfARefund(t *testing.T) {
 	t.Parallel()
 	options := testapi.NewOptions()
