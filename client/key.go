@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
+	"golang.org/x/text/unicode/rangetable"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -26,8 +27,11 @@ var invisibleCharacters = &unicode.RangeTable{
 	LatinOffset: 1,
 }
 
-// canonicalizeText returns an idempotency key or a memo as normalizeText does, but without invisible characters, and
-// with ASCII spaces and hyphens in place of those that look the same.
+// unicode8Characters are those that the oldest supported phones can normalize. No later version changes their normal forms.
+var unicode8Characters = rangetable.Assigned("8.0.0")
+
+// canonicalizeText returns an idempotency key or a memo in the NFC of Unicode 8, without surrounding white space and invisible
+// characters, and with ASCII spaces and hyphens in place of those that look the same.
 func canonicalizeText(text string) string {
 	if isBinary(text) {
 		return text
@@ -47,7 +51,21 @@ func canonicalizeText(text string) string {
 	if strings.TrimSpace(visible) == "" {
 		visible = text
 	}
-	return normalizeText(visible)
+	return cmp.Or(strings.TrimSpace(composeAsUnicode8(visible)), visible)
+}
+
+// composeAsUnicode8 returns the NFC of text under any version of Unicode as version 8 defines it: a later character stays, and separates its neighbors.
+func composeAsUnicode8(text string) string {
+	var composed strings.Builder
+	start := 0
+	for index, character := range text {
+		if character >= utf8.RuneSelf && !unicode.Is(unicode8Characters, character) {
+			composed.WriteString(norm.NFC.String(text[start:index]))
+			composed.WriteRune(character)
+			start = index + utf8.RuneLen(character)
+		}
+	}
+	return composed.String() + norm.NFC.String(text[start:])
 }
 
 // normalizeText returns text in NFC, without surrounding white space. Release 0.3.0 derived references from that form.
@@ -78,7 +96,7 @@ func listKeyForms(idempotencyKey string) []string {
 		}
 	}
 	for _, form := range candidates {
-		if !slices.Contains(forms, form) && canonicalizeText(form) == canonical {
+		if !slices.Contains(forms, form) && normalizeText(canonicalizeText(form)) == normalizeText(canonical) {
 			forms = append(forms, form)
 		}
 	}

@@ -53,6 +53,7 @@ func TestKeyThatWasPaidWithoutNormalizationIsFound(t *testing.T) {
 	const mixed = "  e\u0301\u00e9  "
 	for _, test := range []struct{ paidKey, key, memo string }{
 		{"Jose\u0301", "Jose\u0301", ""}, {"Jose\u0301", "Jos\u00e9", ""}, {"   a", "   a", ""}, {"\u095b", "\u095b", ""},
+		{"\U00011938", "\U00011935\U00011930", ""}, {"\U00011935\U00011930", "\U00011938", ""}, {"x\u1df9\u0301", "x\u0301\u1df9", ""},
 		{"order-1\r\n", "order-1", ""}, {"order-1 ", "order-1\n", "rent"}, {" a", "a", ""},
 		{"\ufeffa", "a", ""}, {"a\u200b", "a", ""}, {"a\u200db", " a\u200db", ""}, {"a\u200db ", "a\u200db", ""}, {mixed, "\u00e9\u00e9", mixed},
 	} {

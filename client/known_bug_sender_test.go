@@ -36,8 +36,8 @@ func TestKnownBugUncommonFormOfAVersion2KeyIsNotFoundByAnotherStore(t *testing.T
 	})
 }
 
-// Unicode 16 composes U+105D2 and U+0307 to U+105C9. Package norm has the tables of Unicode 15, and JavaScript those of its runtime.
-func TestKnownBugKeyThatALaterUnicodeVersionComposesIsPaidAgain(t *testing.T) {
+// Unicode 16 composes U+105D2 and U+0307 to U+105C9. Package norm has the tables of Unicode 15, and release 0.3.0 in JavaScript used those of its runtime.
+func TestKnownBugKeyThatAnEarlierReleaseComposedWithLaterTablesIsPaidAgain(t *testing.T) {
 	virtualnet.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		id := f.executeVersion2Transfer("\U000105c9", "")

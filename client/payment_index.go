@@ -52,7 +52,7 @@ func (p *paymentIndex) findTracker(idempotencyKey string) (found *tracker, _ err
 		if err != nil {
 			return nil, err
 		}
-		if candidate != nil && (found == nil || !candidate.payment.State.IsDead() || form == canonicalizeText(form)) {
+		if candidate != nil && (found == nil || !candidate.payment.State.IsDead() || form == canonicalizeText(idempotencyKey)) {
 			if found = candidate; !found.payment.State.IsDead() {
 				break
 			}

@@ -1,6 +1,7 @@
 // The canonical form of idempotency keys and memos, which the Go client shares. Hermes has no Unicode property escapes.
 import { decodeText, equalBytes, type Hex } from '../bytes.ts';
 import { deriveReference, type MemoParts } from './reference.ts';
+import { composeAsUnicode8 } from './unicode-8.ts';
 
 /** The Unicode property White_Space, which differs from the characters that `trim` removes. */
 const WHITE_SPACE = '[\\t-\\r \\x85\\xa0\\u1680\\u2000-\\u200a\\u2028\\u2029\\u202f\\u205f\\u3000]+';
@@ -15,11 +16,12 @@ const INVISIBLE_PATTERN = /[\xad\u034f\u061c\u115f\u1160\u17b4\u17b5\u180b-\u180
 const SPACE_PATTERN = /[\xa0\u1680\u2000-\u200a\u202f\u205f\u3000]/g;
 const HYPHEN_PATTERN = /[\u2010\u2011]/g;
 
-/** Returns `normalizeText(text)` without invisible characters, and with ASCII spaces and hyphens in place of those that look the same. */
+/** Returns `text` in the NFC of Unicode 8, without surrounding white space and invisible characters, and with ASCII spaces and hyphens in place of those that look the same. */
 export function canonicalizeText(text: string): string {
   if (BINARY_PATTERN.test(text)) return text;
   const visible = text.replace(INVISIBLE_PATTERN, '').replace(SPACE_PATTERN, ' ').replace(HYPHEN_PATTERN, '-');
-  return normalizeText(visible.replace(OUTER_WHITE_SPACE_PATTERN, '') || text);
+  const kept = visible.replace(OUTER_WHITE_SPACE_PATTERN, '') || text;
+  return composeAsUnicode8(kept).replace(OUTER_WHITE_SPACE_PATTERN, '') || kept;
 }
 
 /** Returns `text` in NFC, without white space around it. Release 0.3.0 derived references from that form. Binary data and a blank text stay as they are. */
@@ -31,6 +33,9 @@ function normalizeText(text: string): string {
 export function listKeyForms(idempotencyKey: string): string[] {
   return [...new Set([idempotencyKey, ...listBaseForms(idempotencyKey).flatMap((form) => [form, form.normalize('NFD')])])];
 }
+
+/** Reports whether one key can be among the forms of the other. The runtime's NFC may equate two canonical forms. */
+export const areKeyFormsRelated = (left: string, right: string): boolean => normalizeText(canonicalizeText(left)) === normalizeText(canonicalizeText(right));
 
 const listBaseForms = (idempotencyKey: string): string[] => [...new Set([canonicalizeText(idempotencyKey), normalizeText(idempotencyKey)])];
 

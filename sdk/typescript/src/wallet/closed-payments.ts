@@ -3,7 +3,7 @@ import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex, concatBytes, encodeText, type Hex } from '../bytes.ts';
 import { listStorageKeys, StoredValue, type KeyValueStorage } from '../client/storage.ts';
 import { hasErrorCode, requireCondition } from '../errors.ts';
-import { canonicalizeText, deriveCanonicalReference, listInvisiblyPaddedKeyForms, listKeyForms, listKeyReferences, listPaddedKeyForms, listTransferReferences, normalizeMemo } from '../protocol/canonical-text.ts';
+import { areKeyFormsRelated, canonicalizeText, deriveCanonicalReference, listInvisiblyPaddedKeyForms, listKeyForms, listKeyReferences, listPaddedKeyForms, listTransferReferences, normalizeMemo } from '../protocol/canonical-text.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import { deriveReference, splitMemo } from '../protocol/reference.ts';
 import { ImportedTransfers } from './imported-transfers.ts';
@@ -60,7 +60,7 @@ export class ClosedPayments {
         else if (isIndexed(reference) || this.unstored.records.has(reference)) record = await this.findRecord(reference);
         // The index lacks the records of an earlier storage version.
         else if (earlierNonces.length > 0) record = await this.getValue(reference).read();
-        requireCondition(!record?.idempotencyKey || canonicalizeText(record.idempotencyKey) === canonicalKey, 'invalid_storage', `the stored payment of ${JSON.stringify(idempotencyKey)} belongs to another idempotency key`);
+        requireCondition(!record?.idempotencyKey || areKeyFormsRelated(record.idempotencyKey, idempotencyKey), 'invalid_storage', `the stored payment of ${JSON.stringify(idempotencyKey)} belongs to another idempotency key`);
         if (record && !isDead(record)) return record;
         requireCondition(!isIndexed(reference), 'invalid_storage', `payment ${JSON.stringify(idempotencyKey)} is final, and the storage has lost its record ${reference}`);
         if (record && (!dead || form === canonicalKey)) dead = record;
