@@ -2,11 +2,14 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { encodeText } from '../src/bytes.ts';
+import { StoredValue } from '../src/client/storage.ts';
 import { getElement } from '../src/errors.ts';
-import { deriveReference, MemoryStorage, type Transfer } from '../src/index.ts';
+import { deriveReference, MemoryStorage, type Payment, type Transfer } from '../src/index.ts';
+import { canonicalizeText } from '../src/protocol/canonical-text.ts';
 import { computeTransferId } from '../src/protocol/hashes.ts';
 import { joinMemo } from '../src/protocol/reference.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
+import { WalletState } from '../src/wallet/records.ts';
 import { createOrders } from './support/manual-network.ts';
 import { MockNetwork } from './support/mock-network.ts';
 import { getTestSigner } from './support/test-chain.ts';
@@ -55,6 +58,58 @@ test('a queued payment is found and cancelled by another form of its key', async
   connection.isOnline = true;
   assert.equal(await wallet.cancelPayment('b'), true);
   assert.deepEqual([(await wallet.send({ ...REQUEST, idempotencyKey: 'a' })).state, await wallet.resumePayments(), network.getBalance(1)], ['final', [], 1010n]);
+});
+
+for (const isInterrupted of [false, true]) {
+  test(`of two payments that release 0.3.0 queued under keys that look the same, the second is unsent${isInterrupted ? ' after a restart' : ''}`, async () => {
+    const [network, storage] = [new MockNetwork(), new MemoryStorage()];
+    const connection = createConnection(network);
+    const wallet = await openWallet(network, { storage, fetch: connection.fetch });
+    const request = { ...REQUEST, idempotencyKey: 'order' };
+    connection.isOnline = false;
+    await wallet.send(request, stopAtState('queued'));
+    const stored = new StoredValue(storage, [...storage.items.keys()].find((key) => /wallet\/[0-9a-f]+$/.test(key)) ?? assert.fail('no wallet state'), WalletState);
+    const state = (await stored.read()) ?? assert.fail('no wallet state');
+    await stored.write({ ...state, queuedPayments: state.queuedPayments.flatMap((terms) => [terms, { ...terms, idempotencyKey: 'or\u200cder', amount: 20n }]) });
+    if (isInterrupted) await (await openWallet(network, { storage })).resumePayments(stopAtState('pending'));
+    const [restarted, updates] = [await openWallet(network, { storage }), [] as Payment[]];
+    const payments = await restarted.resumePayments({ onUpdate: (payment) => updates.push(payment) });
+    assert.deepEqual(payments.map(({ state, amount }) => [state, amount]), [['final', 10n], ['unsent', 20n]]);
+    assert.match(payments[1]?.detail ?? '', /belongs to another payment, of 10/);
+    assert.ok(updates.every(({ idempotencyKey, id }) => idempotencyKey === 'order' || id === undefined));
+    assert.deepEqual([(await restarted.send(request)).state, await restarted.resumePayments(), network.getBalance(1)], ['final', [], 1010n]);
+    await assert.rejects(restarted.send({ ...request, idempotencyKey: 'or\u200cder', amount: 20n }), { code: 'idempotency_conflict' });
+  });
+}
+
+test('a queued payment is unsent if another device has paid its key with other terms', async () => {
+  const [network, storage] = [new MockNetwork(), new MemoryStorage()];
+  const connection = createConnection(network);
+  const wallet = await openWallet(network, { storage, fetch: connection.fetch });
+  connection.isOnline = false;
+  await wallet.send({ ...REQUEST, amount: 20n }, stopAtState('queued'));
+  await (await openWallet(network)).send(REQUEST);
+  const payments = await (await openWallet(network, { storage })).resumePayments();
+  assert.deepEqual([payments.map(({ state, amount }) => [state, amount]), network.getBalance(1)], [[['unsent', 20n]], 1010n]);
+});
+
+// The Go client has the same cases. U+1DF9 is of Unicode 10, U+11935 of 13 and U+105D2 of 16.
+test('the canonical form uses only the tables of Unicode 8', () => {
+  for (const [text, expected] of [
+    ['e\u0301\u{105d2}\u0307e\u0301', '\u00e9\u{105d2}\u0307\u00e9'], ['\u{11935}\u{11930}', '\u{11935}\u{11930}'],
+    ['x\u0301\u1df9', 'x\u0301\u1df9'], ['e\u1df9\u0301', 'e\u1df9\u0301'], ['x\u0301\u0323', 'x\u0323\u0301'], ['\u1100\u1161\u11a8', '\uac01'],
+  ] as const) assert.equal(canonicalizeText(text), expected);
+});
+
+test('a key of a later Unicode version is found in the form that the runtime composes or decomposes, as release 0.3.0 paid it', async () => {
+  const forms = ['\u{11935}\u{11930}', '\u{11938}'];
+  for (const firstForm of forms) {
+    const network = new MockNetwork();
+    const wallet = await openWallet(network);
+    for (const idempotencyKey of [firstForm, ...forms]) {
+      for (const device of [wallet, await openWallet(network)]) assert.deepEqual([(await device.send({ ...REQUEST, idempotencyKey })).state, network.getBalance(1)], ['final', 1010n]);
+    }
+  }
 });
 
 test('a key that an earlier release paid in its raw form is found', async () => {

@@ -1,11 +1,9 @@
 // Each test asserts the right behavior, and passes only while that assertion fails. docs/known-issues.md describes the bugs.
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { StoredValue } from '../src/client/storage.ts';
 import { MemoryStorage } from '../src/index.ts';
 import { deriveReference, joinMemo } from '../src/protocol/reference.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
-import { WalletState } from '../src/wallet/records.ts';
 import { loadFixture } from './support/fixtures.ts';
 import { expectFailure } from './support/known-bug.ts';
 import { HISTORY_PATH } from './support/manual-network.ts';
@@ -32,20 +30,6 @@ test('known bug: a key that release 0.2.0 paid with unusual padding is paid agai
   network.addBlock(await signTransfer(network.testChain.chain.id, signer, { recipient: REQUEST.recipient, amount: REQUEST.amount, fee: 0n, nonce: 0n, expiry: 1000n, memo }));
   await (await openWallet(network)).send(REQUEST);
   expectFailure(() => assert.equal(network.getBalance(1), 1010n));
-});
-
-test('known bug: two payments that release 0.3.0 queued under keys that look the same are both reported as final', async () => {
-  const [network, storage] = [new MockNetwork(), new MemoryStorage()];
-  const connection = createConnection(network);
-  const wallet = await openWallet(network, { storage, fetch: connection.fetch });
-  connection.isOnline = false;
-  await wallet.send({ ...REQUEST, idempotencyKey: 'order' }, stopAtState('queued'));
-  const stored = new StoredValue(storage, [...storage.items.keys()].find((key) => /wallet\/[0-9a-f]+$/.test(key)) ?? assert.fail('no wallet state'), WalletState);
-  const state = (await stored.read()) ?? assert.fail('no wallet state');
-  await stored.write({ ...state, queuedPayments: state.queuedPayments.flatMap((terms) => [terms, { ...terms, idempotencyKey: 'or\u200cder', amount: 20n }]) });
-  const payments = await (await openWallet(network, { storage })).resumePayments();
-  assert.equal(network.getBalance(1), 1010n);
-  expectFailure(() => assert.equal(payments.filter((payment) => payment.state === 'final').length, 1));
 });
 
 test('known bug: an upgraded storage that lacks a record pays only new keys while a producer withholds its history', async (context) => {

@@ -68,8 +68,14 @@ export function requireSignableTerms(chain: Chain, terms: PaymentTerms): void {
   requireCondition(fee < amount || !hasUnconfirmedFee(chain, terms), 'excessive_fee', `${prefix} fee ${fee} is not below amount ${amount}, and min_fee is ${chain.parameters.minFee}: set allowHighFee to pay it`);
 }
 
-/** Throws `idempotency_conflict` unless a stored payment pays what `terms` ask for. The fee may differ. */
-export function requireSameTerms(stored: Pick<PaymentTerms, 'recipient' | 'amount' | 'memo'>, terms: PaymentTerms): void {
+/** Returns undefined if a stored payment pays what `terms` ask for. The fee may differ. */
+export function describeConflict(stored: Pick<PaymentTerms, 'recipient' | 'amount' | 'memo'>, terms: PaymentTerms): string | undefined {
   const isSame = stored.recipient === terms.recipient && stored.amount === terms.amount && areMemosEqual(stored.memo, terms.memo);
-  requireCondition(isSame, 'idempotency_conflict', `idempotencyKey ${JSON.stringify(terms.idempotencyKey)} belongs to another payment, of ${stored.amount} to ${stored.recipient}`);
+  return isSame ? undefined : `idempotencyKey ${JSON.stringify(terms.idempotencyKey)} belongs to another payment, of ${stored.amount} to ${stored.recipient}`;
+}
+
+/** Throws `idempotency_conflict` with the result of `describeConflict`. */
+export function requireSameTerms(stored: Pick<PaymentTerms, 'recipient' | 'amount' | 'memo'>, terms: PaymentTerms): void {
+  const conflict = describeConflict(stored, terms);
+  requireCondition(conflict === undefined, 'idempotency_conflict', conflict ?? '');
 }

@@ -1,8 +1,11 @@
 import type { LightClient } from '../client/light-client.ts';
 import { getElement } from '../errors.ts';
 import { canonicalizeText } from '../protocol/canonical-text.ts';
+import { splitMemo } from '../protocol/reference.ts';
 import type { PaymentStore } from './payment-store.ts';
 import { describePayment, describeUnsigned, getStoredState, isSigned, type Payment, type PaymentState } from './payment.ts';
+import type { PaymentTerms } from './records.ts';
+import { describeConflict } from './request.ts';
 
 const WAITING_STATES: PaymentState[] = ['queued', 'pending', 'listed', 'halted'];
 
@@ -27,9 +30,12 @@ export class PaymentTracker {
   private readonly store: PaymentStore;
   private readonly onUpdate: ((payment: Payment) => void) | undefined;
   private readonly payments: Map<string, Payment | undefined>;
+  /** The payments that were queued at the start, by key. Another payment may take such a key. */
+  private readonly queuedTerms: Map<string, PaymentTerms>;
   private lastUpdate = Promise.resolve();
 
-  constructor(client: LightClient, store: PaymentStore, idempotencyKeys: string[], onUpdate?: (payment: Payment) => void) {
+  constructor(client: LightClient, store: PaymentStore, idempotencyKeys: string[], onUpdate?: (payment: Payment) => void, queuedPayments: PaymentTerms[] = []) {
+    this.queuedTerms = new Map(queuedPayments.map((terms) => [terms.idempotencyKey, terms]));
     this.client = client;
     this.store = store;
     this.onUpdate = onUpdate;
@@ -65,6 +71,15 @@ export class PaymentTracker {
           if (previous) this.reportPayment(previous.transfer ? { ...previous, state: 'unresolved' } : describeUnsigned(previous, 'unsent'));
           continue;
         }
+        const payment = isSigned(stored) ? { ...stored.transfer, ...splitMemo(stored.transfer.memo) } : stored;
+        const terms = this.queuedTerms.get(key);
+        const conflict = terms && describeConflict(payment, terms);
+        if (terms && conflict) {
+          // It can move money for as long as it is in the queue.
+          const state = (await this.store.findQueuedPayments([key]))[0]?.idempotencyKey === key ? 'queued' : 'unsent';
+          if (state !== previous?.state) this.reportPayment(describeUnsigned(terms, state), conflict);
+          continue;
+        }
         const open = isSigned(stored) && !stored.outcome ? stored : undefined;
         const state = open && open.transfer.nonce < this.progress.unresolvedNonce ? 'unresolved' : open && this.progress.isHalted ? 'halted' : getStoredState(stored);
         if (state !== previous?.state || open?.deadline !== previous.deadline) this.reportPayment(await describePayment(this.client, stored, state));
@@ -72,8 +87,8 @@ export class PaymentTracker {
     }));
   }
 
-  private reportPayment(update: Payment): void {
-    const payment = { ...update, detail: this.progress.detail };
+  private reportPayment(update: Payment, detail = this.progress.detail): void {
+    const payment = { ...update, detail };
     this.payments.set(payment.idempotencyKey, payment);
     if (!isWaiting(payment)) this.pendingKeys.delete(payment.idempotencyKey);
     this.onUpdate?.(payment);

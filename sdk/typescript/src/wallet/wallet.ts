@@ -137,7 +137,7 @@ export class Wallet {
     await this.client.verifier.synchronize();
     const { openPayments, queuedPayments } = await this.store.readState();
     const keys = [...openPayments, ...queuedPayments].map(({ idempotencyKey }) => idempotencyKey).filter((key) => !key.startsWith(GAP_KEY_PREFIX));
-    const tracker = new PaymentTracker(this.client, this.store, keys, options.onUpdate);
+    const tracker = new PaymentTracker(this.client, this.store, keys, options.onUpdate, queuedPayments);
     return this.runRequests(queuedPayments, () => runWithDeadline(options, (signal) => this.deliverPayments(tracker, signal)), keys);
   }
 
@@ -277,11 +277,11 @@ export class Wallet {
     }
   }
 
-  /** Reports whether a verified balance, a verified transfer or the chain's parameters rule a payment out. No other error removes a queued one. */
+  /** Reports whether a verified balance, a transfer of the account or the chain's parameters rule a payment out. No other error removes a queued one. */
   private isProvenRefusal(error: unknown, terms: PaymentTerms): boolean {
     // The open payments that take the balance may still expire.
     if (hasErrorCode(error, 'insufficient_funds')) return (this.signer.lastAccount?.balance ?? MAX_U64) < this.signer.computeCost([terms]);
-    return hasErrorCode(error, 'invalid_argument', 'same_terms', 'too_late');
+    return hasErrorCode(error, 'idempotency_conflict', 'invalid_argument', 'same_terms', 'too_late');
   }
 
   /** Returns those of `payments` that can be signed now. It checks them together, and one by one if that is refused. */
@@ -294,7 +294,7 @@ export class Wallet {
         const lowestNonce = payments.reduce((min, { firstNonce }) => (firstNonce < min ? firstNonce : min), MAX_U64);
         return this.checkQueuedPayments(payments.filter(({ firstNonce }) => firstNonce > lowestNonce), tracker, signal, 'last');
       }
-      if (!hasErrorCode(error, 'insufficient_funds', 'excessive_fee', 'invalid_argument', 'same_terms', 'too_late')) throw error;
+      if (!hasErrorCode(error, 'insufficient_funds', 'excessive_fee', 'idempotency_conflict', 'invalid_argument', 'same_terms', 'too_late')) throw error;
       if (payments.length === 1 && this.isProvenRefusal(error, getElement(payments, 0))) {
         // A refused payment must not wait in the queue until the account is funded.
         await this.cancelPayment(getElement(payments, 0).idempotencyKey);
