@@ -55,3 +55,17 @@ and the two Unicode hyphens to ASCII. The table is written out in both clients, 
 
 The form of 0.3.0 stays among those that are looked up, so a repeated request is found as before. The command line refuses a control character, which the clients take for binary data.
 The impossibility above also covers a key that 0.3.0 paid with an invisible character and that is now repeated without it. The two common cases are guessed.
+
+## Third finding: the version of the normalization tables
+
+NFC came from the runtime: Unicode 15 in Go, 17 in Node.js, and as old as 8 on Android 7. A key with a newer combining character had two references. The canonical form now normalizes only runs of characters
+that Unicode 8 has, which no later version may change. The runtime's NFC and NFD stay among the forms that are looked up.
+
+| Rejected | Reason |
+|---|---|
+| The tables of Unicode 15 | Go would be unchanged, but an older phone cannot compute them |
+| Refusing newer characters | It needs the same table, and stops keys that 0.3.0 accepted |
+
+A client still cannot find what 0.3.0 composed with tables that it lacks. Two keys that differ only in the order or composition of newer marks are two keys, unless the first was paid in NFC or NFD.
+
+Two payments that 0.3.0 queued under keys that are now one key cannot both be paid. The second ends as `unsent`, as does a queued payment whose key another device has paid with other terms.

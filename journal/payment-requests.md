@@ -29,3 +29,8 @@ A separate list needs none. It fails safe: a request's key without an entry coun
 The first interface matched one invoice against a list of receipts. Writing the shop's reconciliation showed that this is quadratic in a day's orders, with a hash for each pair. `InvoiceLedger` indexes the receipts once.
 
 A truncated URI was a worry, since `amount=1250` cut to `amount=12` still parses. The chain is last and has a fixed length, and both clients test every prefix.
+
+## A predecessor's request
+
+`request-status` and `refund` refused a request of an earlier chain, so a duplicate from just before a successor genesis could not be refunded. They now read the statement of every chain from the request's to the pinned one.
+Each ends at the number that its successor names, so a reverted payment is not refunded. Receipt files in place of archives were rejected: they cannot show that no earlier chain has the refund.
