@@ -21,7 +21,7 @@ type Settings struct {
 	RetentionBlocks uint64 `toml:"retention_blocks" comment:"Blocks and receipts are served for this many final blocks. 0 means those of a day."`
 	RetentionBytes  uint64 `toml:"retention_bytes" comment:"Older blocks are pruned earlier once the stored blocks exceed this size."`
 	// SnapshotSyncDistance is the count of missing blocks above which a node downloads a snapshot, or 0.
-	SnapshotSyncDistance uint64 `toml:"snapshot_sync_distance" comment:"A node that lacks more blocks than this downloads a snapshot. 0 means the blocks of 128 s, and more above 3 million accounts."`
+	SnapshotSyncDistance uint64 `toml:"snapshot_sync_distance" comment:"A node that lacks more blocks than this downloads a snapshot. 0 means the blocks of 128 s or 2 million transfers, and more above 3 million accounts."`
 }
 
 // NewDefaultSettings returns the settings of a producer.

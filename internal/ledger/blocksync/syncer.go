@@ -36,9 +36,12 @@ const (
 	minBlocksPerRequest = 16
 	// maxBlocksPerCommit bounds the blocks that are executed on one committed state, and synced together.
 	maxBlocksPerCommit = 32
-	// By default a snapshot replaces the blocks of snapshotLag for each snapshotLagAccounts accounts.
-	snapshotLag         = 128 * time.Second
-	snapshotLagAccounts = 3_000_000
+	// By default a snapshot replaces the blocks of snapshotLag, or snapshotLagTransfers transfers, for each snapshotLagAccounts
+	// accounts. It never replaces fewer than those of minSnapshotLag, which become final during its download.
+	snapshotLag          = 128 * time.Second
+	minSnapshotLag       = 16 * time.Second
+	snapshotLagTransfers = 2_000_000
+	snapshotLagAccounts  = 3_000_000
 	// backfillInterval limits the load of fetching old blocks.
 	backfillInterval = 50 * time.Millisecond
 )
@@ -137,8 +140,14 @@ func NewSyncer(options Options) *Syncer {
 }
 
 func (s *Syncer) getSnapshotDistance() uint64 {
-	lag := snapshotLag * time.Duration(max(s.Ledger.GetState().GetAccountCount()/snapshotLagAccounts, 1))
-	return cmp.Or(s.SnapshotDistance, uint64(lag/min(s.GetCurrentEpoch().BlockInterval(), time.Second)))
+	return cmp.Or(s.SnapshotDistance, computeSnapshotDistance(s.Ledger.GetState().GetAccountCount(), s.Backlog.highest.Header.TransactionCount, s.GetCurrentEpoch().BlockInterval()))
+}
+
+// computeSnapshotDistance assumes that each missing block has blockSize transfers.
+func computeSnapshotDistance(accountCount int, blockSize uint32, interval time.Duration) uint64 {
+	interval = min(interval, time.Second)
+	blockCount := min(uint64(snapshotLag/interval), max(uint64(minSnapshotLag/interval), snapshotLagTransfers/uint64(max(blockSize, 1))))
+	return blockCount * uint64(max(accountCount/snapshotLagAccounts, 1))
 }
 
 // HandleMessage reports whether message is an answer to a Syncer, and handles it if so.
