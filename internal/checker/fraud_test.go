@@ -184,13 +184,13 @@ func TestForgedEmptyBucketIsProvenAndVoided(t *testing.T) {
 	}
 }
 
-func TestHostSurvivesASealedHeaderThatNamesACertificateOfVersion3(t *testing.T) {
+func TestHostSurvivesASealedHeaderThatNamesACertificateOfAnotherVersion(t *testing.T) {
 	runAtEachDepth(t, func(t *testing.T) {
 		n := newScriptedNetwork(t, nil)
 		n.advance(2)
 		block := n.buildValidBlock()
 		named, header := *block.Context.Named, block.Header
-		named.Header.IsVersion3 = true
+		named.Header.IsVersion3 = !named.Header.IsVersion3
 		header.ParentCertificateHash = named.Hash()
 		n.sent = nil
 		n.send(0, &wire.SealedBlock{Sealed: *n.Seal(header), Named: &named})

@@ -53,7 +53,7 @@ func startNodes(hosts *network, policy proposal.Policy) *fullNetwork {
 
 func (n *fullNetwork) startProducers() {
 	for index, node := range n.producers {
-		logger, random := n.boot(&node.machine, wire.Peer(index))
+		logger, random := n.boot(&node.machine, wire.Peer(index), n.Chain)
 		var err error
 		node.Producer, err = producer.New(producer.Options{
 			Chain: n.Chain, Index: index, NodeKey: n.NodeKeys[index], SealKey: n.SealKeys[index], Loop: node.loop, Network: node.network, Overlay: n.overlay,

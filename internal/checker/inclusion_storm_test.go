@@ -87,7 +87,7 @@ func TestHoldDelaysNoBlockSoonAfterAStall(t *testing.T) {
 		n.waitForBlocks(4, 8*time.Second)
 		heldSeconds := n.getMetric(n.hosts[0], "hold_seconds_total")
 		n.waitForBlocks(6, 8*time.Second)
-		if heldSeconds = n.getMetric(n.hosts[0], "hold_seconds_total") - heldSeconds; heldSeconds > 0 && n.Chain.GetGenesisEpoch().GetVersion() > 1 {
+		if heldSeconds = n.getMetric(n.hosts[0], "hold_seconds_total") - heldSeconds; heldSeconds > 0 {
 			t.Fatalf("votes after the fourth block since the stall were held for %.3f s", heldSeconds)
 		}
 	})

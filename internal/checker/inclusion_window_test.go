@@ -12,7 +12,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// runOnShortBlocks runs test on version 2 at each depth, with producers that censor.
+// runOnShortBlocks runs test at each depth, with producers that censor.
 func runOnShortBlocks(t *testing.T, intervalMS uint32, test func(*testing.T, *fullNetwork)) {
 	t.Parallel()
 	for depth := 1; depth <= protocol.MaxPipelineDepth; depth++ {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/testing/positions"
-	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -32,8 +31,6 @@ func (n *scriptedNetwork) requestConfirmations(proposal protocol.ListProposal, a
 	}
 	n.scheduler.RunFor(n.Chain.GetGenesisEpoch().GetDueDelay() + 50*time.Millisecond)
 }
-
-func useVersion1(options *testchain.Options) { options.PipelineDepth = 0 }
 
 func (n *scriptedNetwork) advanceAtHonestPace(count int) {
 	for range count {
@@ -61,7 +58,7 @@ func TestVotesOnTheThirdNumberMustCoverConfirmedLists(t *testing.T) {
 }
 
 func checkVotesOnTheThirdNumber(t *testing.T, isRestarted bool) {
-	n := newScriptedNetwork(t, useVersion1)
+	n := newScriptedNetwork(t, useDepth1)
 	proposal := n.confirmList(1)
 	if count := n.countSignatures(&proposal, true); count != 9 {
 		t.Fatalf("%d hosts confirmed, expected 9", count)
@@ -118,26 +115,32 @@ func TestOmittedListedTransferIsFraud(t *testing.T) {
 }
 
 func TestHoldDelaysRushedBlocksOnlyWhileListsAreInUse(t *testing.T) {
-	n := newScriptedNetwork(t, useVersion1)
+	n := newScriptedNetwork(t, useDepth1)
 	n.checkVoteCount(n.advance(3), 1, n.hosts...)
-	anchor, anchorTime := n.head.Header.Number, n.scheduler.Elapsed()
+	slot := n.head.Header.Number
 	n.finalize(n.buildValidBlock())
+	closeTime := n.scheduler.Elapsed()
+	// The window has three anchors, so the vote on slot + 4 is the cutoff of the last one.
+	n.finalize(n.buildValidBlock())
+	n.advance(1)
+	lastAnchor := n.head.Header.Number - 1
 	n.hosts[9].endpoint.Send(&wire.ListDemand{}, positions.ListHosts(n.Chain)...)
 	n.scheduler.RunFor(10 * time.Millisecond)
 	rushed := n.buildValidBlock()
 	n.announce(rushed, n.hosts[:9]...)
 	// The held hosts have not passed the cutoff.
-	proposal := n.confirmList(anchor)
+	proposal := n.ProposeList(slot, 0, n.NewTransfer(10, 11, 5, 0))
+	n.requestConfirmations(proposal, lastAnchor)
 	if count := n.countSignatures(&proposal, true); count != 9 {
 		t.Fatalf("%d hosts confirmed during the hold, expected 9", count)
 	}
-	n.scheduler.RunFor(anchorTime + 1450*time.Millisecond - n.scheduler.Elapsed())
+	n.scheduler.RunFor(closeTime + 1450*time.Millisecond - n.scheduler.Elapsed())
 	n.checkVoteCount(rushed, 0, n.hosts[:9]...)
 	n.scheduler.RunFor(60 * time.Millisecond)
 	n.checkVoteCount(rushed, 1, n.hosts[:9]...)
 	// The vote is the cutoff, although the block is not final.
-	late := n.ProposeList(anchor, 1, n.NewTransfer(12, 13, 5, 0))
-	n.requestConfirmations(late, anchor, n.hosts[:9]...)
+	late := n.ProposeList(slot, 1, n.NewTransfer(12, 13, 5, 0))
+	n.requestConfirmations(late, lastAnchor, n.hosts[:9]...)
 	n.scheduler.RunFor(settleTime)
 	if count := n.countSignatures(&late, true); count != 0 {
 		t.Fatalf("%d hosts confirmed after their vote", count)

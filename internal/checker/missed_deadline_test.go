@@ -10,11 +10,11 @@ import (
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
-// deliverInclusionList gives only the first host a confirmed list of the latest slot. Two numbers may resolve it, except in version 1.
+// deliverInclusionList gives only the first host a confirmed list of the latest slot. Two numbers may resolve it.
 // It returns a check of a host's alarm about it.
 func (n *scriptedNetwork) deliverInclusionList() (deadline uint64, hasAlarm func(*hostMachine) bool) {
 	slot, host := n.advance(1).Header.Number, n.hosts[0]
-	list := n.ConfirmListAt(n.confirmList(slot), slot+min(1, n.Chain.GetGenesisEpoch().GetListWindow()-1))
+	list := n.ConfirmListAt(n.confirmList(slot), slot+1)
 	host.loop.Post(func() {
 		host.HandleMessage(n.hosts[1].peer, &wire.ListConfirmed{ProposalHash: list.Proposal.Hash(), Quorum: list.Quorum, Anchor: list.Anchor})
 	})

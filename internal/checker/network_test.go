@@ -67,14 +67,17 @@ type network struct {
 	isDropped func(envelope) bool
 }
 
-var depthFlag = flag.Uint("pipeline-depth", 2, "the pipeline_depth of the tests that set none; 0 selects protocol version 1")
+var (
+	depthFlag         = flag.Uint("pipeline-depth", 2, "the pipeline_depth of the tests that set none")
+	epochDurationFlag = flag.Duration("epoch-duration", time.Hour, "the length of an epoch; 0 selects protocol version 2")
+)
 
 const depthPrefix = "pipeline_depth="
 
-// runAtEachDepth runs test on version 1, whose pipeline_depth is 0, and on version 2. newNetwork reads the subtest's name.
+// runAtEachDepth runs test at each pipeline_depth. newNetwork reads the subtest's name.
 func runAtEachDepth(t *testing.T, test func(*testing.T)) {
 	t.Parallel()
-	for depth := range protocol.MaxPipelineDepth + 1 {
+	for depth := 1; depth <= protocol.MaxPipelineDepth; depth++ {
 		t.Run(fmt.Sprint(depthPrefix, depth), test)
 	}
 }
@@ -83,7 +86,7 @@ func runAtEachDepth(t *testing.T, test func(*testing.T)) {
 func newNetwork(t *testing.T, edit func(*testchain.Options)) *network {
 	options := testchain.NewOptions()
 	options.HostCount, options.CheckerCount = 10, 120
-	options.PipelineDepth = uint32(*depthFlag)
+	options.PipelineDepth, options.EpochDuration = uint32(*depthFlag), *epochDurationFlag
 	if _, suffix, hasDepth := strings.Cut(t.Name(), depthPrefix); hasDepth {
 		options.PipelineDepth = uint32(suffix[0] - '0')
 	}
@@ -121,13 +124,13 @@ func (m *machine) replaceDisk() {
 }
 
 // boot gives a machine a new process, and returns its logger and generator.
-func (n *network) boot(m *machine, peer wire.Peer) (*slog.Logger, *rand.Rand) {
+func (n *network) boot(m *machine, peer wire.Peer, chain *protocol.Chain) (*slog.Logger, *rand.Rand) {
 	var err error
 	m.loop, m.endpoint, m.fatalErr = n.scheduler.NewLoop(), n.links.NewEndpoint(peer), nil
 	if m.network = m.endpoint; n.overlay != nil {
 		m.network = router.New(router.Options{Chain: n.Chain, Self: peer, Key: n.NodeKeys[peer], Overlay: n.overlay, Loop: m.loop, Links: m.endpoint})
 	}
-	m.records, err = records.Open(m.database, n.Chain, records.NewArchiveRetention())
+	m.records, err = records.Open(m.database, chain, records.NewArchiveRetention())
 	n.check(err)
 	handler := slog.DiscardHandler
 	if os.Getenv("CHECKER_TEST_LOG") != "" {
@@ -150,10 +153,10 @@ func (m *machine) attachHandler(handler wire.Handler) {
 
 func (n *network) startHosts(hosts ...*hostMachine) {
 	for _, host := range hosts {
-		logger, random := n.boot(&host.machine, host.peer)
 		index := positions.GetHostIndex(n.Chain, host.peer)
 		host.scheme, host.registry = &countingScheme{Scheme: n.Chain.GetGenesisEpoch().Scheme}, prometheus.NewRegistry()
 		chain := n.Chain.WrapSchemes(func(protocol.Scheme) protocol.Scheme { return host.scheme })
+		logger, random := n.boot(&host.machine, host.peer, chain)
 		var err error
 		host.Host, err = checker.New(checker.Options{
 			Chain: chain, Index: index, NodeKey: n.NodeKeys[host.peer], Keys: n.HostKeys[index], Loop: host.loop, Network: host.network, Overlay: n.overlay, FileSystem: host.fileSystem,

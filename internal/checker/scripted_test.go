@@ -42,7 +42,7 @@ func newScriptedNetwork(t *testing.T, edit func(*testchain.Options)) *scriptedNe
 	for _, peer := range positions.ListProducers(n.Chain) {
 		producer := &scriptedProducer{}
 		producer.replaceDisk()
-		_, random := n.boot(&producer.machine, peer)
+		_, random := n.boot(&producer.machine, peer, n.Chain)
 		producer.distributor = relay.NewDistributor(relay.Options{
 			Chain: n.Chain, Self: peer, Loop: producer.loop, Network: producer.endpoint, Random: random,
 		}, relay.NewDefaultSettings(), nil)

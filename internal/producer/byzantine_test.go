@@ -180,7 +180,7 @@ func TestSealedInvalidBlockIsVoided(t *testing.T) {
 	if status := n.nodes[0].producer.GetStatus(); status.FinalNumber != 2 || status.FinalHeight != 3 {
 		t.Errorf("status is %+v, expected number 2 at height 3", status)
 	}
-	if void, err := n.nodes[0].records.GetVoidCertificate(2); err != nil || void == nil || n.Chain.GetGenesisEpoch().VerifyVoidCertificate(void) != nil {
+	if void, err := n.nodes[0].records.GetVoidCertificate(2); err != nil || void == nil || n.Chain.GetEpoch(2).VerifyVoidCertificate(void) != nil {
 		t.Errorf("height 2 has no valid void certificate: %v", err)
 	}
 }

@@ -9,10 +9,17 @@ import (
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
-// stallAtAListDeadline returns a stopped network whose hosts have voted on a block that resolves a list and is not final.
+// stallAtAListDeadline returns a stopped network of version 2 whose hosts have voted on a block that resolves a list and is not final.
 func stallAtAListDeadline(t *testing.T) *network {
-	n := newNetwork(t, 4, func(options *testchain.Options) { options.PipelineDepth = 0 })
+	n := newNetwork(t, 4, func(options *testchain.Options) { options.PipelineDepth, options.EpochDuration = 1, 0 })
 	n.startAll()
+	// A signing record keeps a list until its window ends, so the list must be confirmed at the last anchor.
+	n.links.ExtraDelay = func(_, _ wire.Peer, message wire.Message) time.Duration {
+		if signature, isSignature := message.(*wire.ListSignature); isSignature && !signature.IsConfirmation {
+			return 2 * time.Second
+		}
+		return 0
+	}
 	_, deadline := n.list(n.newTransfer(0, 1, 5))
 	dropMessages(n, func(_, _ wire.Peer, vote *wire.Vote) bool { return vote.Height >= deadline })
 	n.runFor(8 * time.Second)

@@ -26,7 +26,10 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-var depthFlag = flag.Uint("pipeline-depth", 2, "the chain's pipeline_depth; 0 selects protocol version 1")
+var (
+	depthFlag         = flag.Uint("pipeline-depth", 2, "the chain's pipeline_depth")
+	epochDurationFlag = flag.Duration("epoch-duration", time.Hour, "the length of an epoch; 0 selects protocol version 2")
+)
 
 // node is one simulated machine. producer is nil on a host.
 type node struct {
@@ -62,7 +65,7 @@ func newNetwork(t *testing.T, producerCount int, edit func(*testchain.Options)) 
 	t.Parallel()
 	options := testchain.NewOptions()
 	options.ProducerCount, options.HostCount = producerCount, 4
-	options.PipelineDepth = uint32(*depthFlag)
+	options.PipelineDepth, options.EpochDuration = uint32(*depthFlag), *epochDurationFlag
 	if edit != nil {
 		edit(&options)
 	}

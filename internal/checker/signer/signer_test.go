@@ -27,12 +27,14 @@ type chainFixture struct {
 	lists  [fixtureLength][2]*protocol.CertifiedList
 }
 
-// getFixtures is indexed by pipeline_depth, where 0 is version 1.
+// getFixtures is indexed by pipeline_depth. Depth 0 is the chain of version 1 of a released record, and the others have version 3.
 var getFixtures = sync.OnceValue(func() []*chainFixture { return []*chainFixture{newFixture(0), newFixture(1), newFixture(2)} })
 
 func newFixture(pipelineDepth uint32) *chainFixture {
 	options := testchain.NewOptions()
-	options.PipelineDepth = pipelineDepth
+	if options.PipelineDepth = pipelineDepth; pipelineDepth > 0 {
+		options.EpochDuration = time.Hour
+	}
 	f := &chainFixture{Network: testchain.New(options)}
 	parent := f.GenesisBlock
 	for number := range uint64(fixtureLength) {
@@ -70,7 +72,7 @@ type zeroKeys struct{}
 
 func (zeroKeys) Sign([]byte, []uint32) protocol.Signature { return protocol.Signature{} }
 
-func newHarness(t failer) *harness { return newHarnessAtDepth(t, 0) }
+func newHarness(t failer) *harness { return newHarnessAtDepth(t, 1) }
 
 func newHarnessAtDepth(t failer, pipelineDepth int) *harness {
 	h := &harness{chainFixture: getFixtures()[pipelineDepth], t: t, scheduler: looptest.NewScheduler(1), fileSystem: storage.NewMemoryFileSystem()}
@@ -125,8 +127,8 @@ func ignoreSignature(protocol.Signature) {}
 func TestReleasedSignaturesNeverConflict(t *testing.T) {
 	releasedCount := 0
 	rapid.Check(t, func(t *rapid.T) {
-		pipelineDepth := rapid.IntRange(0, 2).Draw(t, "pipelineDepth")
-		h, window := newHarnessAtDepth(t, pipelineDepth), []int{1, 3, 3}[pipelineDepth]
+		pipelineDepth := rapid.IntRange(1, 2).Draw(t, "pipelineDepth")
+		h, window := newHarnessAtDepth(t, pipelineDepth), 3
 		headers, acknowledged := map[int]int{}, map[int]int{}
 		// coveredSets holds the released votes' list sets by number, and promised the lists that confirmations put in them.
 		coveredSets, promised := map[int][]protocol.ListSet{}, map[int]protocol.ListSet{}
@@ -167,7 +169,7 @@ func TestReleasedSignaturesNeverConflict(t *testing.T) {
 			case 4:
 				anchor := slot + rapid.IntRange(0, 2*(window-1)).Draw(t, "anchorOffset")
 				_ = h.SignConfirmation(h.lists[slot][0], uint64(anchor), func(protocol.Signature) {
-					number := min(anchor, slot+window-1) + 4 - max(pipelineDepth, 1)
+					number := min(anchor, slot+window-1) + 4 - pipelineDepth
 					promised[number] = append(promised[number], h.lists[slot][0].Proposal.Hash())
 					release(map[int]int{}, anchor, 0)
 				})
@@ -281,7 +283,7 @@ func TestLogStaysBoundedOnAHostThatNeverVotes(t *testing.T) {
 	content, err := h.fileSystem.ReadFile(signer.FileName)
 	h.check(err)
 	h.restart()
-	if len(content)/2 > 1200_000 || len(h.ListConfirmed()) != 4 {
+	if len(content)/2 > 1200_000 || len(h.ListConfirmed()) != 6 {
 		t.Fatalf("the two copies of the log have %d bytes and %d confirmed lists", len(content), len(h.ListConfirmed()))
 	}
 }

@@ -84,7 +84,7 @@ func TestRecordOfAnotherChainOrHostOrVersionIsRefused(t *testing.T) {
 }
 
 func TestStartWithAWrongGenesisDoesNotBindANewRecord(t *testing.T) {
-	h, wrongChain := newHarness(t), *getFixtures()[0].Chain
+	h, wrongChain := newHarness(t), *getFixtures()[1].Chain
 	h.fileSystem = storage.NewMemoryFileSystem()
 	h.check(signer.CreateRecord(h.fileSystem, protocol.Hash{}, h.Chain.GetGenesisEpoch().Hosts[0].NodeKey))
 	wrongChain.ID[0]++
@@ -120,7 +120,7 @@ func TestDamagedRecordCountsAsLostAndDoesNotBlockTheStart(t *testing.T) {
 }
 
 func TestReleasedRecordKeepsItsListRestrictions(t *testing.T) {
-	h := newHarness(t)
+	h := newHarnessAtDepth(t, 0)
 	released, err := os.ReadFile("testdata/record-0.1.1.json")
 	h.check(err)
 	h.fileSystem = storage.NewMemoryFileSystem()

@@ -133,8 +133,8 @@ func (o *offer) newMessage(set protocol.ListSet) *wire.SealedBlock {
 // chooseListSet returns the certified lists that votes on o should cover. A censor omits some, or names one outside its window.
 func (a *adversary) chooseListSet(o *offer) protocol.ListSet {
 	isCensoring := a.scheduler.Elapsed() < o.complyTime && a.isAttacking()
-	// In version 2 a list is allowed long before it is required, and one early resolution would keep its promise.
-	if a.chain.GetGenesisEpoch().GetVersion() > 1 && a.censors && a.isAttacking() && o.sendCount < 3 {
+	// A list is allowed long before it is required, and one early resolution would keep its promise.
+	if a.censors && a.isAttacking() && o.sendCount < 3 {
 		return nil
 	}
 	var hashes []protocol.Hash

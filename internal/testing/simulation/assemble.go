@@ -201,13 +201,10 @@ func (o *observer) observeAcknowledgement(hash protocol.Hash) {
 	}
 }
 
-// observeConfirmation takes the signed fields of a confirmation, which lack the anchor in version 1.
+// observeConfirmation takes the signed fields of a confirmation.
 func (o *observer) observeConfirmation(host *node, fields []byte) {
 	l := o.lists[protocol.Hash(fields)]
-	anchor := l.proposal.Slot
-	if encoded := fields[len(l.hash):]; len(encoded) > 0 {
-		anchor = binary.BigEndian.Uint64(encoded)
-	}
+	anchor := binary.BigEndian.Uint64(fields[len(l.hash):])
 	l.confirmers |= 1 << host.peer
 	o.checkListEpoch(l, anchor+protocol.ListDeadlineOffset)
 	o.checkConfirmationWithoutRecord(host, l)

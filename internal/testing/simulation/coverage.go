@@ -12,9 +12,6 @@ const counterForgottenList Counter = "listed_transfer_lost_to_old_disks"
 // allCounters holds every Counter that newCounter returned. pipelineCounters need pipeline depth 2, and leafCounters leaves.
 var allCounters, pipelineCounters, leafCounters []Counter
 
-// counterStaggeredList needs protocol version 2.
-const counterStaggeredList Counter = "inclusion_list_with_staggered_first_anchors"
-
 func newLeafCounter(name Counter) Counter {
 	leafCounters = append(leafCounters, name)
 	return name
@@ -48,7 +45,9 @@ var (
 	counterSealedFraudProof     = newCounter("fraud_proof_against_seal")
 	counterProposalFraudProof   = newCounter("fraud_proof_against_proposal")
 	counterInclusionList        = newCounter("inclusion_list")
+	counterStaggeredList        = newCounter("inclusion_list_with_staggered_first_anchors")
 	counterAuthorEquivocation   = newCounter("acknowledgements_for_two_proposals")
+	counterLateEquivocation     = newCounter("second_proposal_after_confirmation")
 	counterSecondListSet        = newCounter("votes_over_two_list_sets")
 	counterListDeadline         = newCounter("list_deadline_checked")
 	counterListWithVoid         = newCounter("list_deadline_after_void")

@@ -141,7 +141,12 @@ func (d *dishonestHosts) handleCertifiedList(l *list) {
 	if len(d.signers) == 0 || d.findSigner(l.proposal.Slot, l.proposal.Author) == nil && d.drawChance(0.7) {
 		return
 	}
-	if author := d.findSigner(l.proposal.Slot, l.proposal.Author); author != nil && d.chain.GetGenesisEpoch().GetVersion() > 1 && (d.script != nil || d.drawChance(0.5)) {
+	author := d.findSigner(l.proposal.Slot, l.proposal.Author)
+	if author != nil && d.script != nil && d.script.showList != nil {
+		d.script.showList(d, author, l)
+		return
+	}
+	if author != nil && (d.script != nil || d.drawChance(0.5)) {
 		d.staggerFirstAnchors(author, l)
 		return
 	}
@@ -151,7 +156,6 @@ func (d *dishonestHosts) handleCertifiedList(l *list) {
 			d.signers[0].Network.Send(&wire.CertifiedList{List: *l.certified}, receivers...)
 		})
 	}
-	author := d.findSigner(l.proposal.Slot, l.proposal.Author)
 	for count := 0; author != nil && count < 4; count++ {
 		d.scheduler.After(d.chain.GetGenesisEpoch().GetDueDelay()+d.scheduler.DrawDuration(0, choose[time.Duration](d.random, 1, 5)*d.chain.GetGenesisEpoch().BlockInterval()), func() {
 			anchor := max(d.observer.getFinalNumber()+choose[uint64](d.random, 0, 1, 2, 3, 4, 10), l.proposal.Slot+4) - 4

@@ -14,7 +14,7 @@ func TestOrderOfHandlesChangesNoMessage(t *testing.T) {
 			t.Parallel()
 			run := func(hasGenesisHandles bool) []string {
 				var trace strings.Builder
-				options := Options{Trace: &trace, PipelineDepth: uint32(*depthFlag), HasLeaves: seed%4 == 0, hasGenesisHandles: hasGenesisHandles}
+				options := Options{Trace: &trace, PipelineDepth: uint32(*depthFlag), EpochDuration: *epochDurationFlag, HasLeaves: seed%4 == 0, hasGenesisHandles: hasGenesisHandles}
 				if violation := Run(seed, options).Violation; violation != nil {
 					t.Fatal(violation)
 				}

@@ -7,7 +7,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/testing/byzantine"
 )
 
-// TestSeeds covers version 3 only with -epoch-duration. These seeds stay within its first epoch.
+// These seeds stay within the first epoch, and must reach each forgery of money.
 func TestSeedsOfVersion3(t *testing.T) {
 	t.Parallel()
 	total := runSeeds(t, 0, 40, func(seed uint64) Result {

@@ -69,7 +69,7 @@ func TestMutatedMessagesStopNoNode(t *testing.T) {
 	m := newMutator()
 	for offset := range *mutationSeedCountFlag {
 		seed := *firstSeedFlag + offset
-		if violation := Run(seed, Options{BlockInterval: *blockIntervalFlag, PipelineDepth: uint32(*depthFlag), HasLeaves: *leavesFlag, setUp: m.attach}).Violation; violation != nil && violation.Promise == PromiseNoProcessFault {
+		if violation := Run(seed, Options{BlockInterval: *blockIntervalFlag, PipelineDepth: uint32(*depthFlag), EpochDuration: *epochDurationFlag, HasLeaves: *leavesFlag, setUp: m.attach}).Violation; violation != nil && violation.Promise == PromiseNoProcessFault {
 			t.Errorf("seed %d: %v", seed, violation)
 		}
 	}

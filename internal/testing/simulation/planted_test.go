@@ -142,8 +142,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*plantedFlag {
 		t.Skip("pass -planted to run")
 	}
-	runPlantedBugs(t, plantedBugs, 0)
-	runPlantedBugs(t, listWindowBugs, 1)
+	runPlantedBugs(t, slices.Concat(plantedBugs, listWindowBugs), 1)
 	runPlantedBugs(t, slices.Concat(version2Bugs, listWindowBugs), 2)
 	runPlantedBugs(t, routingBugs, 2, "-leaves")
 }

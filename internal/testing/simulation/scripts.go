@@ -28,6 +28,8 @@ type script struct {
 	inject func(*simulation)
 	// attack, if not nil, seals at each position from firstAttackedNumber on, until the run reaches counter.
 	attack func(*adversary, *position)
+	// showList, if not nil, replaces staggerFirstAnchors for each certified list of a dishonest author.
+	showList func(d *dishonestHosts, author *byzantine.Signer, l *list)
 }
 
 var scripts = []*script{
@@ -39,10 +41,13 @@ var scripts = []*script{
 	{counter: counterRestartAttack, mode: modeEquivocating, attack: (*adversary).attackRestart},
 	{counter: counterForgedParent, mode: modeEquivocating, attack: func(a *adversary, target *position) { a.sealWithForgedParent(target) }},
 	{counter: counterWrongNamedBlock, mode: modeAdversary, attack: (*adversary).sealWithWrongNamedBlock},
-	{counter: counterStaggeredList, mode: modeAdversary, inject: (*simulation).injectCensoredList, editScenario: func(s *scenario) {
-		// A list becomes due about one block after it is shown. Any other list would end the censorship.
-		s.Parameters.BlockIntervalMS, s.Parameters.MaxDraws, s.MaxFaultPhaseBlocks, s.ListRate = 250, minLiveDraws, 24, 0
-	}},
+	{counter: counterStaggeredList, mode: modeAdversary, inject: (*simulation).injectCensoredList, editScenario: prepareCensoredList},
+	{counter: counterLateEquivocation, mode: modeAdversary, inject: (*simulation).injectCensoredList, showList: equivocateAfterConfirmation, editScenario: prepareCensoredList},
+}
+
+// prepareCensoredList lets a list become due about one block after it is shown. Any other list would end the censorship.
+func prepareCensoredList(s *scenario) {
+	s.Parameters.BlockIntervalMS, s.Parameters.MaxDraws, s.MaxFaultPhaseBlocks, s.ListRate = 250, minLiveDraws, 24, 0
 }
 
 func (c *script) prepareScenario(s *scenario) {
@@ -91,6 +96,19 @@ func (s *simulation) injectCensoredList() {
 			}
 		}
 		return false
+	})
+}
+
+// equivocateAfterConfirmation makes the author of l obtain its confirmation, and then send a second proposal for its slot.
+func equivocateAfterConfirmation(d *dishonestHosts, author *byzantine.Signer, l *list) {
+	const messageDelay = 100 * time.Millisecond
+	author.Network.Send(&wire.CertifiedList{List: *l.certified}, d.listHosts()...)
+	d.scheduler.After(d.chain.GetListEpoch(l.proposal.Slot).GetDueDelay()+messageDelay, func() {
+		author.Network.Send(&wire.ConfirmationRequest{ProposalHash: l.hash, Anchor: d.observer.getFinalNumber()}, d.listHosts()...)
+		d.scheduler.After(messageDelay, func() {
+			d.countIf(l.isBinding, counterLateEquivocation)
+			author.Network.Send(author.NewListProposal(l.proposal.Slot, l.proposal.Author, d.workload.drawTransfer()), d.listHosts()...)
+		})
 	})
 }
 

@@ -119,15 +119,15 @@ type simulation struct {
 	moneyMutation  moneyMutation
 }
 
-// Options are the inputs of a run besides its seed. Each may be zero.
+// Options are the inputs of a run besides its seed. Each but PipelineDepth may be zero.
 type Options struct {
 	// Trace receives every message, fault and log record.
 	Trace io.Writer
 	// BlockInterval replaces the seed's. The faults and the workload keep their durations.
 	BlockInterval time.Duration
-	// PipelineDepth is the chain's pipeline_depth. 0 selects protocol version 1.
+	// PipelineDepth is the chain's pipeline_depth, 1 or 2.
 	PipelineDepth uint32
-	// EpochDuration selects protocol version 3 unless it is 0. It needs a PipelineDepth. Up to 10 s, a run lasts several epochs.
+	// EpochDuration selects protocol version 3, or version 2 if it is 0. Up to 10 s, a run lasts several epochs.
 	EpochDuration time.Duration
 	// HasLeaves selects a network in which most hosts are leaves.
 	HasLeaves bool
@@ -190,7 +190,7 @@ func (s *simulation) start(seed uint64, options Options) {
 	}
 	s.Parameters.PipelineDepth = options.PipelineDepth
 	blockInterval := options.BlockInterval
-	if blockInterval == 0 && options.PipelineDepth > 0 { // Instances overlap only if finality takes longer than the interval.
+	if blockInterval == 0 { // Instances overlap only if finality takes longer than the interval.
 		blockInterval = s.Parameters.BlockInterval() / choose[time.Duration](s.random, 1, 1, 2, 8)
 	}
 	if intervalMS := uint32(blockInterval.Milliseconds()); intervalMS > 0 {

@@ -28,8 +28,8 @@ var (
 	traceFlag           = flag.Int64("trace-seed", -1, "the seed whose trace TestTrace prints")
 	scriptSeedCountFlag = flag.Uint64("script-seeds", 4, "the count of seeds with which TestSeeds runs each script")
 	traceScriptFlag     = flag.String("trace-script", "", "the state whose script TestTrace runs")
-	depthFlag           = flag.Uint("pipeline-depth", 2, "the chain's pipeline_depth; 0 selects protocol version 1")
-	epochDurationFlag   = flag.Duration("epoch-duration", 0, "run protocol version 3 with epochs of this length")
+	depthFlag           = flag.Uint("pipeline-depth", 2, "the chain's pipeline_depth, 1 or 2")
+	epochDurationFlag   = flag.Duration("epoch-duration", time.Hour, "the length of an epoch; 0 selects protocol version 2")
 	leavesFlag          = flag.Bool("leaves", false, "make most hosts leaves")
 	producerChangesFlag = flag.Bool("producer-changes", false, "change the producers in each epoch; needs a short -epoch-duration")
 	churnFlag           = flag.Bool("churn", false, "make hosts join and leave; needs a short -epoch-duration")
@@ -161,9 +161,6 @@ func TestSeeds(t *testing.T) {
 
 func listRequiredCounters() []Counter {
 	counters := slices.Clone(allCounters)
-	if *depthFlag > 0 {
-		counters = append(counters, counterStaggeredList)
-	}
 	if *depthFlag == 2 {
 		counters = append(counters, pipelineCounters...)
 	}
@@ -191,17 +188,19 @@ func (s *summary) requireCoverage(t *testing.T, counters []Counter) {
 // TestSeeds covers leaves only with -leaves. These few seeds are part of every run.
 func TestLeafSeeds(t *testing.T) {
 	t.Parallel()
-	total := runSeeds(t, 0, 16, func(seed uint64) Result { return Run(seed, Options{PipelineDepth: 2, HasLeaves: true}) })
+	total := runSeeds(t, 0, 16, func(seed uint64) Result {
+		return Run(seed, Options{PipelineDepth: 2, EpochDuration: *epochDurationFlag, HasLeaves: true})
+	})
 	total.requireCoverage(t, []Counter{counterLeafToLeaf, counterLeafList, counterLeafVoteAfterRestart, counterVoid, counterProgress})
 }
 
-// TestSeeds covers version 1 and depth 1 only with -pipeline-depth. These few seeds are part of every run.
-func TestSeedsAtLowerDepths(t *testing.T) {
+// TestSeeds covers depth 1 and version 2 only with flags. These few seeds are part of every run.
+func TestSeedsAtDepth1(t *testing.T) {
 	for seed := range uint64(48) {
-		depth := uint32(seed % 2)
-		t.Run(fmt.Sprintf("depth=%d/seed=%d", depth, seed), func(t *testing.T) {
+		epochDuration := []time.Duration{time.Hour, 0}[seed%2]
+		t.Run(fmt.Sprintf("epoch_duration=%v/seed=%d", epochDuration, seed), func(t *testing.T) {
 			t.Parallel()
-			if violation := Run(seed, Options{PipelineDepth: depth}).Violation; violation != nil {
+			if violation := Run(seed, Options{PipelineDepth: 1, EpochDuration: epochDuration}).Violation; violation != nil {
 				t.Error(violation)
 			}
 		})
