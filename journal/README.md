@@ -100,6 +100,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Notices: joining, leaving and forfeits](notices.md)
 - [Following members that change](changing-members.md)
 - [Running version 3, and migrating to it](migration.md)
+- [Retiring protocol version 1](retiring-version-1.md)
 - [The successor of a chain with stakes](successor-with-stakes.md)
 - [Epochs in the phone client](phone-epochs.md)
 

@@ -15,6 +15,8 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
+	"github.com/sitarapay/bucketchain/internal/checker/signer"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/platform/storage/segmentdb"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -52,8 +54,13 @@ func extractArchive(t *testing.T, path string) (directory string) {
 // and expects each address in bech32m where the release printed hex.
 func requireReleasedOutput(t *testing.T, expectedPath string, arguments ...string) {
 	t.Helper()
+	requireReleasedJSON(t, expectedPath, []byte(runBinary(t, arguments...)))
+}
+
+func requireReleasedJSON(t *testing.T, expectedPath string, output []byte) {
+	t.Helper()
 	var actual, expected map[string]any
-	requireSuccess(t, json.Unmarshal([]byte(runBinary(t, arguments...)), &actual))
+	requireSuccess(t, json.Unmarshal(output, &actual))
 	released := readFile(t, expectedPath)
 	for _, match := range regexp.MustCompile(`"(?:address|sender|recipient)": "([0-9a-f]{64})"`).FindAllStringSubmatch(released, -1) {
 		address, err := protocol.ParseAddress(match[1])
@@ -63,13 +70,22 @@ func requireReleasedOutput(t *testing.T, expectedPath string, arguments ...strin
 	requireSuccess(t, json.Unmarshal([]byte(released), &expected))
 	for name, value := range expected {
 		if !reflect.DeepEqual(actual[name], value) {
-			t.Errorf("%q: %s is %v, expected %v", arguments, name, actual[name], value)
+			t.Errorf("%s: %s is %v, expected %v", expectedPath, name, actual[name], value)
 		}
 	}
 }
 
 func checkExports(t *testing.T) {
-	requireReleasedOutput(t, "expected/record.json", "checker", "record", "export", "--config", "network/host-0/config.toml")
+	_, chain, err := genesis.Load("network/genesis.json")
+	if requireSuccess(t, err); chain.GetVersion() > 1 {
+		requireReleasedOutput(t, "expected/record.json", "checker", "record", "export", "--config", "network/host-0/config.toml")
+	} else { // The export commands refuse version 1, and a migration rewrites the record.
+		requireSuccess(t, os.CopyFS("host-copy", os.DirFS("network/host-0/data")))
+		record, err := signer.ExportRecord(storage.NewFileSystem("host-copy"))
+		requireSuccess(t, err)
+		requireReleasedJSON(t, "expected/record.json", record)
+		migrateWithoutStarting(t)
+	}
 	runBinary(t, "producer", "export", "--config", "network/producer-0/config.toml", "--dir", "export")
 	for _, name := range []string{"export/state.bin", "export/certificate.bin"} {
 		if readFile(t, name) != readFile(t, filepath.Join("expected", name)) {

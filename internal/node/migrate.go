@@ -17,6 +17,18 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
+// CheckChainVersion returns an error if producers and hosts cannot run chain. Call it before locking a data directory:
+// that converts the directory, and the chain needs release 0.3.0 to reach its last number.
+func CheckChainVersion(chain *protocol.Chain) error {
+	if chain.GetLatestEpoch().GetVersion() > 1 {
+		return nil
+	}
+	return fmt.Errorf("chain %s has protocol version 1, which this release does not run; the data is unchanged. "+
+		"Use release 0.3.0 until the chain has migrated (docs/migration.md): run this release's 'migrate sign' and 'migrate plan', "+
+		"then 'checker record stop' of 0.3.0, and once the last number is final this release's 'migrate plan' and 'migrate'. "+
+		"If the other nodes have migrated, this one needs only 'migrate'", chain.ID)
+}
+
 // Migrate moves a stopped node to protocol version 3. plan is an opened genesis with a migration.
 //
 // The replacement of the node's genesis file is the atomic step. Each store converts itself once when it is opened with

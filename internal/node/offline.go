@@ -40,6 +40,8 @@ type StoredFinality struct {
 	// Latest is verified.
 	Latest   *protocol.Certificate
 	HasAlarm bool
+	// VotedNumber is the highest number on which a host may have voted, by its signing record.
+	VotedNumber uint64
 	// Invalid is the final block of the alarm if the node stores a valid fraud proof against it, and otherwise nil.
 	Invalid *succession.InvalidBlock
 	// RecentHeaders holds the stored final headers among the last recentHeaderCount numbers.
@@ -75,11 +77,11 @@ func readFinality(path string, recordFileSystem storage.FileSystem, chain *proto
 	if err != nil {
 		return stored, err
 	}
-	parent, hasAlarm, err := signer.ReadFinality(recordFileSystem)
+	parent, votedNumber, hasAlarm, err := signer.ReadFinality(recordFileSystem)
 	if parent != nil && parent.Header.Number > stored.Latest.Header.Number {
 		stored.Latest, err = parent, cmp.Or(err, stored.Chain.VerifyCertificate(parent))
 	}
-	stored.HasAlarm = stored.HasAlarm || hasAlarm
+	stored.VotedNumber, stored.HasAlarm = votedNumber, stored.HasAlarm || hasAlarm
 	return stored, err
 }
 
@@ -135,6 +137,9 @@ func findInvalidFinalBlock(alarm *api.Alarm, store *records.Store, chain *protoc
 func useStoppedLedger(ctx context.Context, configuration *config.Config, use func(*protocol.Chain, *ledger.Ledger) error) (err error) {
 	_, chain, err := genesis.Load(configuration.GenesisFile)
 	if err != nil {
+		return err
+	}
+	if err := CheckChainVersion(chain); err != nil {
 		return err
 	}
 	p := &process{Member: &Member{Chain: chain}, config: configuration, logger: newLogger(configuration, os.Stderr)}

@@ -69,7 +69,7 @@ func (f *forwarder) forwardTransfers(table *pendingTable) {
 // whose turn can come: waiting wallets ask ever more hosts, whose forwards would keep the uplinks congested.
 func (f *forwarder) listTargets(transferCount int) (targets []*outboundState) {
 	epoch := f.GetCurrentEpoch()
-	isLimited := epoch.GetVersion() > 1 && 2*transferCount <= epoch.GetListLengthLimit() && f.isCongested(newSpacing)
+	isLimited := 2*transferCount <= epoch.GetListLengthLimit() && f.isCongested(newSpacing)
 	now, firstSlot := f.Loop.Elapsed(), f.getFirstOpenSlot()
 	maps.DeleteFunc(f.outbound, func(key proposalKey, state *outboundState) bool { return key.slot < firstSlot || now >= state.expiry })
 	for slot := firstSlot; slot <= f.finalNumber+epoch.GetOpenSlotCount(); slot++ {

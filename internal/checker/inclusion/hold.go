@@ -36,7 +36,7 @@ func (h *hold) enable() {
 	h.enabledUntil = h.Loop.Elapsed() + holdLifetime + protocol.ListDeadlineOffset*h.GetCurrentEpoch().BlockInterval()
 }
 
-// getDistance returns the distance from a held vote to the final number that starts its hold. In version 2 that number
+// getDistance returns the distance from a held vote to the final number that starts its hold. That number
 // closes the slot whose window the vote ends. A later one would keep honest blocks late for many seconds after a stall.
 func (h *hold) getDistance() uint64 {
 	epoch := h.GetCurrentEpoch()

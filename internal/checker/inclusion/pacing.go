@@ -53,9 +53,6 @@ func (p *pacer) forgetExpiredProposals() {
 }
 
 func (p *pacer) getSpacing(candidates []*candidate) time.Duration {
-	if p.GetCurrentEpoch().GetVersion() == 1 { // Version 1 leaves no time for a late turn.
-		return fullSpacing
-	}
 	spacing := p.getUsualSpacing(candidates)
 	// Full lists keep their rate, because the lists of a flood would otherwise not keep up with it.
 	if spacing > fullSpacing && p.isCongested(spacing) {

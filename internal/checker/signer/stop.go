@@ -46,15 +46,6 @@ func RecordLastNumber(fileSystem storage.FileSystem, chain *protocol.Chain, node
 // getVotedNumberLimit covers a record from recovery, which lacks the earlier votes. They are on numbers below MinNumber.
 func (r *record) getVotedNumberLimit() uint64 { return max(r.VotedNumber, max(r.MinNumber, 1)-1) }
 
-// ReadVotedNumber returns the highest number on which the record of a stopped host shows that it may have voted.
-func ReadVotedNumber(fileSystem storage.FileSystem, chain *protocol.Chain, nodeKey protocol.PublicKey) (uint64, error) {
-	log, stored, err := openRecord(fileSystem, chain, nodeKey, slog.Default())
-	if log == nil {
-		return 0, err
-	}
-	return stored.getVotedNumberLimit(), log.Close()
-}
-
 func (r *record) checkLastNumber(number uint64) error {
 	if r.LastNumber != nil && number > *r.LastNumber {
 		return newRefusal("the host's stop statement ends the chain at number %d", *r.LastNumber)

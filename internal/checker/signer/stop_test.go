@@ -75,7 +75,7 @@ func TestRecordSuppliesItsCertificateAndAlarm(t *testing.T) {
 	h.check(h.vote(3, 0))
 	h.RaiseAlarm("two final blocks")
 	h.settle()
-	if parent, hasAlarm, err := signer.ReadFinality(h.fileSystem); err != nil || parent == nil || parent.Header.Number != 2 || !hasAlarm {
+	if parent, votedNumber, hasAlarm, err := signer.ReadFinality(h.fileSystem); err != nil || votedNumber != 3 || parent == nil || parent.Header.Number != 2 || !hasAlarm {
 		t.Fatalf("parent is %v, hasAlarm %t and the error %v, expected number 2 and an alarm", parent, hasAlarm, err)
 	}
 }

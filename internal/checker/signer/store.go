@@ -120,17 +120,17 @@ func removeExportMarker(fileSystem storage.FileSystem) error {
 
 // ReadFinality returns the unverified certificate that justified the latest vote, and whether the record has an alarm.
 // parent is nil if the record holds none, or is lost. The host must be stopped.
-func ReadFinality(fileSystem storage.FileSystem) (parent *protocol.Certificate, hasAlarm bool, err error) {
+func ReadFinality(fileSystem storage.FileSystem) (parent *protocol.Certificate, votedNumber uint64, hasAlarm bool, err error) {
 	log, stored, err := readRecord(fileSystem, slog.Default())
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, storage.ErrCorrupt) {
-		return nil, false, nil
+		return nil, 0, false, nil
 	} else if err != nil {
-		return nil, false, err
+		return nil, 0, false, err
 	}
 	if stored.Parent != nil {
 		parent = &stored.Parent.value
 	}
-	return parent, stored.Alarm != "", log.Close()
+	return parent, stored.getVotedNumberLimit(), stored.Alarm != "", log.Close()
 }
 
 func (r *record) checkOwner(chain *protocol.Chain, nodeKey protocol.PublicKey) error {

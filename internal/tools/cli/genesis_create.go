@@ -49,11 +49,6 @@ func (b *genesisBuilder) writeGenesis(loadAccounts func() (*genesis.Accounts, er
 	if err := genesis.CheckAbsent(b.outputDirectory); err != nil {
 		return err
 	}
-	for _, name := range []string{"producer-share", "min-committee-size", "payout-addresses"} {
-		if b.output.command.Flags().Changed(name) && !b.inputs.IsVersion3() {
-			return fmt.Errorf("--%s needs protocol version 3; omit --pipeline-depth 0", name)
-		}
-	}
 	if b.inputs.Members, err = genesis.LoadMembers(b.publicDirectory); err != nil {
 		return err
 	}

@@ -74,7 +74,6 @@ func inheritSettings(inputs *genesis.Inputs, epoch *protocol.Epoch, given *pflag
 	parameters := epoch.Parameters
 	if configuration := epoch.Configuration; configuration != nil {
 		parameters = configuration.Parameters
-		parameters.PipelineDepth = epoch.PipelineDepth
 		options := &inputs.Epochs
 		options.Duration = cmp.Or(options.Duration, time.Duration(configuration.EpochDurationMS)*time.Millisecond)
 		options.UnbondingEpochs, options.BondAmount = cmp.Or(options.UnbondingEpochs, configuration.UnbondingEpochs), cmp.Or(options.BondAmount, configuration.BondAmount)
@@ -85,6 +84,7 @@ func inheritSettings(inputs *genesis.Inputs, epoch *protocol.Epoch, given *pflag
 			inputs.Rewards.ProducerShare = &configuration.ProducerShare
 		}
 	}
+	parameters.PipelineDepth = uint32(epoch.GetDepth())
 	inputs.Parameters, err = overrideParameters(parameters, given)
 	return err
 }

@@ -30,6 +30,9 @@ func addRecordAction(command *cobra.Command, action func(*node.Member, *storage.
 		if err != nil {
 			return err
 		}
+		if err := node.CheckChainVersion(member.Chain); err != nil {
+			return err
+		}
 		if err := node.CheckDataDirectory(configuration.DataDirectory); err != nil && !command.Flags().Changed("data-dir") {
 			return fmt.Errorf("%w; pass the host's directory as --data-dir, which under systemd is /var/lib/bucketchain/checker", err)
 		}

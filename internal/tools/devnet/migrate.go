@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/checker/signer"
@@ -50,10 +49,11 @@ func (n *Network) Migrate(ctx context.Context, epochs genesis.EpochOptions) erro
 // StartNodes starts every node after Migrate, and waits for a new final block.
 func (n *Network) StartNodes(ctx context.Context) error { return n.startNodes(ctx, false) }
 
-// migrateIfDue does every operator's part of a migration that epochs asks for, or that was interrupted. No node is running.
+// migrateIfDue does every operator's part of a migration that epochs asks for, that version 1 needs, or that was interrupted.
+// No node is running.
 func (n *Network) migrateIfDue(ctx context.Context, epochs genesis.EpochOptions) error {
 	if _, err := os.Stat(n.getMigrationPath()); errors.Is(err, fs.ErrNotExist) {
-		if !epochs.IsSet() || n.Chain.GetFirstEpochState() != nil {
+		if !epochs.IsSet() && node.CheckChainVersion(n.Chain) == nil || n.Chain.GetFirstEpochState() != nil {
 			return nil
 		}
 		if err := n.signConsents(epochs); err != nil {
@@ -70,7 +70,7 @@ func (n *Network) migrateIfDue(ctx context.Context, epochs genesis.EpochOptions)
 	if err != nil {
 		return err
 	}
-	if err := n.runOnNodes(func(_ int, role api.Role, configuration *config.Config) error {
+	if err := n.runOnNodes(func(role api.Role, configuration *config.Config) error {
 		if node.CheckDataDirectory(configuration.DataDirectory) != nil && role == api.RoleGateway {
 			return nil
 		}
@@ -84,12 +84,12 @@ func (n *Network) migrateIfDue(ctx context.Context, epochs genesis.EpochOptions)
 }
 
 // runOnNodes calls action concurrently with each node's configuration.
-func (n *Network) runOnNodes(action func(index int, role api.Role, configuration *config.Config) error) error {
+func (n *Network) runOnNodes(action func(role api.Role, configuration *config.Config) error) error {
 	nodes := n.GetManifest().Nodes
 	return parallel.RunChunks(len(nodes), 1, func(index, _ int) error {
 		configuration, err := config.Load(n.getConfigPath(nodes[index].Name), nodes[index].Role, "log_level=\"error\"")
 		if err == nil {
-			err = action(index, nodes[index].Role, configuration)
+			err = action(nodes[index].Role, configuration)
 		}
 		if err != nil {
 			return fmt.Errorf("migrating %s: %w", nodes[index].Name, err)
@@ -99,8 +99,8 @@ func (n *Network) runOnNodes(action func(index int, role api.Role, configuration
 }
 
 // runOnHosts is runOnNodes with the keys and the locked data directory of each host.
-func (n *Network) runOnHosts(action func(index int, member *node.Member, directory *storage.Directory) error) error {
-	return n.runOnNodes(func(index int, role api.Role, configuration *config.Config) error {
+func (n *Network) runOnHosts(action func(member *node.Member, directory *storage.Directory) error) error {
+	return n.runOnNodes(func(role api.Role, configuration *config.Config) error {
 		if role != api.RoleChecker {
 			return nil
 		}
@@ -113,7 +113,7 @@ func (n *Network) runOnHosts(action func(index int, member *node.Member, directo
 			return err
 		}
 		defer directory.Close()
-		return action(index, member, directory)
+		return action(member, directory)
 	})
 }
 
@@ -124,7 +124,7 @@ func (n *Network) signConsents(epochs genesis.EpochOptions) error {
 		return err
 	}
 	temporaryPath := n.getMigrationPath() + ".tmp"
-	if err := n.runOnNodes(func(_ int, role api.Role, configuration *config.Config) error {
+	if err := n.runOnNodes(func(role api.Role, configuration *config.Config) error {
 		if role == api.RoleGateway {
 			return nil
 		}
@@ -142,35 +142,60 @@ func (n *Network) signConsents(epochs genesis.EpochOptions) error {
 	return cmp.Or(os.Rename(temporaryPath, n.getMigrationPath()), durablefile.SyncDirectory(n.options.Directory))
 }
 
-// readHighestCertificate returns the latest certificate of any producer or host.
-func (n *Network) readHighestCertificate() (*protocol.Certificate, error) {
-	certificates := slices.Repeat([]*protocol.Certificate{n.Chain.GenesisCertificate()}, len(n.children))
-	err := n.runOnNodes(func(index int, role api.Role, configuration *config.Config) error {
-		if role == api.RoleGateway {
-			return nil
+// readChainEnd returns the latest certificate of any producer or host, and the highest number that is final or may have a vote.
+// It converts no data.
+func (n *Network) readChainEnd() (last *protocol.Certificate, lastNumber uint64, _ error) {
+	names := config.ListNodeNames(n.Chain)
+	stored := make([]node.StoredFinality, len(names))
+	if err := parallel.RunChunks(len(names), 1, func(index, _ int) error {
+		role := api.RoleChecker
+		if index < len(n.Chain.GetGenesisEpoch().Producers) {
+			role = api.RoleProducer
 		}
-		stored, err := node.ReadStoredFinality(configuration.DataDirectory, n.Chain)
-		certificates[index] = cmp.Or(stored.Latest, certificates[index])
+		configuration, err := config.Load(n.getConfigPath(names[index]), role)
+		if err == nil {
+			stored[index], err = node.ReadStoredFinality(configuration.DataDirectory, n.Chain)
+		}
 		return err
-	})
-	return slices.MaxFunc(certificates, func(a, b *protocol.Certificate) int { return cmp.Compare(a.Header.Number, b.Header.Number) }), err
+	}); err != nil {
+		return nil, 0, err
+	}
+	last = n.Chain.GenesisCertificate()
+	for _, finality := range stored {
+		if finality.Latest.Header.Number > last.Header.Number {
+			last = finality.Latest
+		}
+		lastNumber = max(lastNumber, last.Header.Number, finality.VotedNumber)
+	}
+	return last, lastNumber, nil
+}
+
+// checkOfflineMigration returns an error if no node can run the chain, and it cannot migrate without running them.
+// It converts no data, so an earlier release can still resume the network.
+func (n *Network) checkOfflineMigration() error {
+	if node.CheckChainVersion(n.Chain) == nil {
+		return nil
+	}
+	last, lastNumber, err := n.readChainEnd()
+	if err == nil && last.Header.Number < lastNumber {
+		err = fmt.Errorf("hosts have voted on number %d, which is not final; run the devnet with its earlier release, and stop it without load", lastNumber)
+	}
+	if err == nil {
+		_, err = genesis.NewEpochSettings(&n.Chain.Spec, n.options.Size.Epochs, genesis.RewardOptions{})
+	}
+	if err != nil {
+		return fmt.Errorf("the network has protocol version 1, which this release does not run, and cannot migrate: %w", err)
+	}
+	return nil
 }
 
 // writePlan stops the chain at the highest number with a vote. It runs the nodes once more if that number is not final.
 func (n *Network) writePlan(ctx context.Context) (*protocol.Chain, error) {
-	last, err := n.readHighestCertificate()
+	last, lastNumber, err := n.readChainEnd()
 	if err != nil {
 		return nil, err
 	}
-	votedNumbers := make([]uint64, len(n.children))
-	if err := n.runOnHosts(func(index int, member *node.Member, directory *storage.Directory) (err error) {
-		votedNumbers[index], err = signer.ReadVotedNumber(directory, member.Chain, member.Keys.NodeKey.PublicKey())
-		return err
-	}); err != nil {
-		return nil, err
-	}
-	lastNumber := max(slices.Max(votedNumbers), last.Header.Number)
-	if err := n.runOnHosts(func(_ int, member *node.Member, directory *storage.Directory) error {
+	if err := n.runOnHosts(func(member *node.Member, directory *storage.Directory) error {
 		statement, _, err := member.SignStopStatement(directory, &lastNumber)
 		if errors.Is(err, signer.ErrRefused) { // The others may be a quorum.
 			n.options.ReportProgress("%s gives no stop statement: %v", member.Keys.Name, err)
@@ -219,7 +244,8 @@ func (n *Network) finishChain(ctx context.Context, lastNumber uint64) (*protocol
 				if err := n.stopNodes(); err != nil {
 					return nil, err
 				}
-				return n.readHighestCertificate()
+				last, _, err := n.readChainEnd()
+				return last, err
 			}
 		}
 	}

@@ -22,7 +22,8 @@ import (
 // Options configure Start. Directory and Size are required.
 type Options struct {
 	Directory string
-	// Size describes the network to create if Directory has none. Its Epochs also migrate an existing one of version 1 or 2.
+	// Size describes the network to create if Directory has none. Its Epochs also migrate an existing one of version 2.
+	// One of version 1 always migrates.
 	Size genesis.Size
 	// GatewayCount is the least count of gateways. A resumed network also starts all those that it had.
 	GatewayCount int
@@ -69,6 +70,9 @@ func (n *Network) launch(ctx context.Context) error {
 	}
 	isNew, err := n.openGenesis(ctx)
 	if err != nil {
+		return err
+	}
+	if err := n.checkOfflineMigration(); err != nil {
 		return err
 	}
 	if err := n.configureNodes(); err != nil {

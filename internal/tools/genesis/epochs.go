@@ -26,10 +26,8 @@ type EpochOptions struct {
 // IsSet reports whether any option is set.
 func (o EpochOptions) IsSet() bool { return o != EpochOptions{} }
 
-// selectsVersion3 reports whether a new chain has version 3. Only tests of a migration need an earlier one.
-func (o EpochOptions) selectsVersion3(parameters *protocol.Parameters, isVersion2 bool) bool {
-	return o.IsSet() || parameters.PipelineDepth > 0 && !isVersion2
-}
+// selectsVersion3 reports whether a new chain has version 3. Only tests of a migration need version 2.
+func (o EpochOptions) selectsVersion3(isVersion2 bool) bool { return o.IsSet() || !isVersion2 }
 
 // GetEpochOptions returns the options of the chain's epoch 1, which are zero without one.
 func GetEpochOptions(chain *protocol.Chain) EpochOptions {

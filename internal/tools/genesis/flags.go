@@ -14,7 +14,7 @@ import (
 func AddParameterFlags(flags *pflag.FlagSet, parameters *protocol.Parameters) {
 	flags.Uint32Var(&parameters.BucketCount, "buckets", parameters.BucketCount, "buckets per block, each with its own committee")
 	flags.Var((*millisecondsFlag)(&parameters.BlockIntervalMS), "block-interval", "time between blocks")
-	flags.Uint32Var(&parameters.PipelineDepth, "pipeline-depth", parameters.PipelineDepth, "blocks in flight, 1 or 2; 0 creates a chain of protocol version 1")
+	flags.Uint32Var(&parameters.PipelineDepth, "pipeline-depth", parameters.PipelineDepth, "blocks in flight, 1 or 2")
 	flags.Uint32Var(&parameters.MaxDraws, "max-draws", parameters.MaxDraws, "committee draws per block; 1 turns backup committees off")
 	flags.Uint32Var(&parameters.MaxBlockTransactions, "max-block-transactions", parameters.MaxBlockTransactions, "transactions per block, besides listed ones")
 	flags.Uint32Var(&parameters.MaxPayloadSize, "max-payload-size", parameters.MaxPayloadSize, "bytes per bucket payload")

@@ -30,7 +30,7 @@ type Inputs struct {
 	Accounts   *Accounts
 	// Predecessor is the certificate of the block whose state Accounts holds. It is nil for a first genesis.
 	Predecessor *protocol.Certificate
-	// IsVersion2 selects that version, unless Epochs is set. A pipeline depth of 0 selects version 1 likewise.
+	// IsVersion2 selects that version, unless Epochs is set.
 	IsVersion2 bool
 	Epochs     EpochOptions
 	// Rewards and InheritedBonds apply only to version 3.
@@ -38,11 +38,11 @@ type Inputs struct {
 	InheritedBonds *protocol.BondTable
 }
 
-// IsVersion3 reports whether the genesis gets that version.
-func (i *Inputs) IsVersion3() bool { return i.Epochs.selectsVersion3(&i.Parameters, i.IsVersion2) }
-
 // Assemble returns the genesis of inputs. It omits the slow checks of Verify, which keys from other people need.
 func Assemble(inputs Inputs) (*protocol.Genesis, error) {
+	if inputs.Parameters.PipelineDepth == 0 { // A spec without a depth has protocol version 1.
+		return nil, fmt.Errorf("--pipeline-depth is 0, expected 1 to %d", protocol.MaxPipelineDepth)
+	}
 	_, stateRoot := inputs.Accounts.State.GetHead()
 	genesis := &protocol.Genesis{Version: protocol.Version, Spec: protocol.Spec{
 		Name: inputs.Name, IsTestNetwork: inputs.IsTestNetwork, Parameters: inputs.Parameters,
@@ -55,7 +55,7 @@ func Assemble(inputs Inputs) (*protocol.Genesis, error) {
 		genesis.Spec.Predecessor = protocol.Predecessor{ChainID: header.ChainID, Number: header.Number, HeaderHash: header.Hash()}
 		genesis.PredecessorCertificate = protocol.Encode(certificate)
 	}
-	if inputs.IsVersion3() {
+	if inputs.Epochs.selectsVersion3(inputs.IsVersion2) {
 		settings, err := NewEpochSettings(&genesis.Spec, inputs.Epochs, inputs.Rewards)
 		if err != nil {
 			return nil, err

@@ -68,7 +68,7 @@ func (s *Size) Validate() error {
 	if limit := int(s.CheckerCount) - s.HostCount; s.LeafHostCount < 0 || s.LeafHostCount > limit {
 		return fmt.Errorf("leaf host count is %d, expected 0 to %d, the checker count minus the host count", s.LeafHostCount, limit)
 	}
-	if s.Epochs.selectsVersion3(&s.Parameters, s.IsVersion2) { // The limits differ, and Assemble checks them.
+	if s.Epochs.selectsVersion3(s.IsVersion2) { // The limits differ, and Assemble checks them.
 		return nil
 	}
 	return s.Parameters.Validate()
