@@ -65,6 +65,7 @@ func TestGenesisCreateRefusesUnsafeNetworks(t *testing.T) {
 		createNode(name, "--role", "checker", "--checkers", "10")
 	}
 	requireRefusal(t, "captures a committee of 4", create("--accounts", "accounts.csv", "--buckets", "10")...)
+	requireRefusal(t, "with max_draws 1, 30% of silent stake halts", create("--accounts", "accounts.csv", "--buckets", "2", "--max-draws", "1")...)
 	requireRefusal(t, "need --test-network", create("--derived-accounts", "5", "--buckets", "2")...)
 
 	// A host that copies another's public keys has valid proofs of possession for them.

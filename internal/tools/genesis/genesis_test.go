@@ -94,6 +94,23 @@ func TestShortCaptureTimeIsRefusedOutsideTestNetworks(t *testing.T) {
 	requireSuccess(t, checkRisks(file))
 }
 
+func TestTooFewDrawsAreRefusedOnlyForANewChainWithValue(t *testing.T) {
+	spec := &protocol.Spec{Parameters: protocol.NewDefaultParameters()}
+	spec.MaxDraws, spec.MinFee = 16, 1
+	requireSuccess(t, checkNewDraws(spec))
+	for _, drawCount := range []uint32{8, 1} {
+		spec.MaxDraws = drawCount
+		requireError(t, checkNewDraws(spec), fmt.Sprintf("with max_draws %d, 30%% of silent stake halts finality", drawCount))
+	}
+	spec.Predecessor.Number = 1
+	requireSuccess(t, checkNewDraws(spec))
+	if warnings := ListWarnings(spec, CaptureRisk{}); len(warnings) != 1 || !strings.Contains(warnings[0], "max_draws 1") {
+		t.Errorf("the warnings are %q, expected one about max_draws", warnings)
+	}
+	spec.Predecessor.Number, spec.IsTestNetwork = 0, true
+	requireSuccess(t, checkNewDraws(spec))
+}
+
 func TestAccountsTableIsReadExactlyOrRefused(t *testing.T) {
 	first, second := testchain.GetAddress(0), testchain.GetAddress(1)
 	accounts, err := ReadAccountsCSV(strings.NewReader(fmt.Sprintf("\ufeffBalance;Address\r\n1.000.000;'%s\r\n0;%X\r\n", first, second[:])))

@@ -20,6 +20,10 @@ const (
 	// DefaultMinFee is the min_fee of a new network that is not a test network.
 	DefaultMinFee = 1
 
+	// minYearsToHalt is the lowest accepted mean time to a block that DishonestFraction of silent stake keeps from finality.
+	minYearsToHalt = 100
+	hoursPerYear   = 365.25 * 24
+
 	// maxTimestampLead is fixed, because the assembler chooses the chain's own clock drift.
 	maxTimestampLead = time.Minute
 	// minTestAccountCount is the count of accounts that a default devnet funds.
@@ -45,7 +49,7 @@ func ComputeCaptureRisk(genesis *protocol.Genesis) (risk CaptureRisk, err error)
 func computeOdds(parameters *protocol.Parameters, dishonestFraction float64) (*odds.Result, error) {
 	return odds.Compute(odds.Inputs{
 		CheckerCount: int(parameters.CheckerCount), BucketCount: int(parameters.BucketCount), MaxDraws: int(parameters.MaxDraws),
-		BlockInterval: parameters.BlockInterval(), DishonestFraction: dishonestFraction,
+		BlockInterval: parameters.BlockInterval(), DishonestFraction: dishonestFraction, SilentFraction: DishonestFraction,
 	})
 }
 
@@ -61,6 +65,28 @@ func CheckCaptureTimeChange(current, next *protocol.Parameters) error {
 			100*DishonestFraction, after.CommitteeSize, next.CheckerCount, next.BucketCount, next.MaxDraws, years, MinYearsToCapture)
 	}
 	return nil
+}
+
+// CheckDraws refuses a max_draws with which the tolerated stake halts finality by staying silent. A seal fixes its
+// committees, so a bucket without a quorum in any draw waits until that stake returns.
+func CheckDraws(parameters *protocol.Parameters) error {
+	result, err := computeOdds(parameters, DishonestFraction)
+	if err != nil || parameters.MaxDraws == protocol.MaxDrawsLimit {
+		return err
+	}
+	if blockCount := minYearsToHalt * hoursPerYear / parameters.BlockInterval().Hours(); result.BlockStallProbability*blockCount > 1 {
+		return fmt.Errorf("with max_draws %d, %.0f%% of silent stake halts finality once in %.3g blocks, expected at most once in %d years; use %d draws",
+			parameters.MaxDraws, 100*DishonestFraction, 1/result.BlockStallProbability, minYearsToHalt, protocol.MaxDrawsLimit)
+	}
+	return nil
+}
+
+// checkNewDraws is CheckDraws for a first genesis outside a test network. An existing chain and its successor only get a warning.
+func checkNewDraws(spec *protocol.Spec) error {
+	if spec.IsTestNetwork || spec.Predecessor != (protocol.Predecessor{}) {
+		return nil
+	}
+	return CheckDraws(&spec.Parameters)
 }
 
 // checkRisks refuses a future timestamp, and outside a test network a short capture time.
@@ -89,6 +115,9 @@ func ListWarnings(spec *protocol.Spec, risk CaptureRisk) (warnings []string) {
 	if risk.StakeFraction > DishonestFraction {
 		warnings = append(warnings, fmt.Sprintf("host %q has %.1f%% of the stake, and the guarantees tolerate the failure of %.0f%%",
 			risk.LargestHost.Name, 100*risk.StakeFraction, 100*DishonestFraction))
+	}
+	if err := CheckDraws(&spec.Parameters); err != nil {
+		warnings = append(warnings, err.Error())
 	}
 	if spec.MinFee == 0 {
 		warnings = append(warnings, "min_fee is 0, so filling blocks costs nothing")

@@ -126,6 +126,9 @@ func TestProposalMayNotShortenTheCaptureTimeBelowTheMinimum(t *testing.T) {
 			expected = "" // f.epoch is of a test network.
 		}
 	}
+	proposal := NewProposal(chain.GetLatestEpoch())
+	proposal.Parameters.MaxDraws = 1
+	f.requireError(proposal.Check(chain.GetLatestEpoch()), "with max_draws 1, 30% of silent stake halts finality")
 }
 
 func TestSavedProposalKeepsItsHashAndListsEachChange(t *testing.T) {

@@ -80,7 +80,11 @@ func (p *Proposal) Check(epoch *protocol.Epoch) error {
 	} else if epoch.IsTestNetwork() {
 		return nil
 	}
-	return genesis.CheckCaptureTimeChange(&epoch.Parameters, new(epoch.GetNextParameters(p.GetConfiguration())))
+	next := epoch.GetNextParameters(p.GetConfiguration())
+	if err := genesis.CheckDraws(&next); err != nil && (next.MaxDraws < epoch.MaxDraws || genesis.CheckDraws(&epoch.Parameters) == nil) {
+		return err
+	}
+	return genesis.CheckCaptureTimeChange(&epoch.Parameters, &next)
 }
 
 // Change is one value that a proposal replaces.
