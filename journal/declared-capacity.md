@@ -22,18 +22,30 @@ Each figure is the mean of 100 seeds, with `max_block_transactions` of 262,144. 
 | A full block as the assumed capacity | 130,400 | The first stall undoes it |
 | Only a late block of at least half the proven size refutes a proof | 101,900 of a baseline of 100,000 | Rejected: a flood after a peak would start with a long block on every chain |
 | No limit below a full block | 145,000 | A chain of 41,000/s then had blocks every 3.9 s |
-| A full block counts as proven, until a stage takes two periods | 127,800 | Kept |
-| **The same, and the final rate bounds the backlog at one more period** | 134,500 | Chosen |
+| A full block counts as proven, until a stage takes two periods | 127,800 | |
+| The same, and the final rate bounds the backlog at one more period | 134,500 | Tried first, and withdrawn: see below |
+| **A full block is a floor until a stage takes 1.5 periods, and a quarter of it while verification lags** | 113,400 | Chosen |
 
 No measurement tells a sustainable step from a flood before its first blocks. But 200,000/s needs a `max_block_transactions` above the default, and whoever sets that knows the machines.
 So only such a chain gets the new rule, and every other one behaves as before.
 
-| Model | Before: refused; p99 from admission to certificate | After |
+## The first version collapsed
+
+It ran once on producers without AVX-512, which carry about 130,000/s, with 200,000/s offered for 30 s. Only 1.08 million of the 2.7 million final transfers had a receipt within 8 s of their first submission.
+The model has no cost of verification, and there the cores were saturated by it:
+
+- The declared capacity also overrode the rule for lagging verification. So producers admitted everything for 4 s, and followers needed up to 2.1 s more than the leader to validate.
+- An ordering of 3.3 s did not limit its child, which had 262,144 transfers and took 5.7 s. Blocks then held 43,000 to 100,000 for 9 s, and 118,000 to 150,000 every second after that.
+- `bench` resends a refused transfer for half of its timeout. A backlog of 4 s leaves such a transfer no time.
+
+The chosen rule corrects each of these, and gives up most of the model's gain under stalls.
+
+| Model | Before: refused; p99 from admission to certificate | Chosen |
 |---|---|---|
 | Quiet machines, 200,000/s for 60 s | 0.9%; 2.63 s | None; 2.31 s |
-| Stalls, 120,000/s for 60 s | 18%; 4.05 s | 5%; 4.37 s |
-| Stalls, 160,000/s for 20 s | 35%; 4.30 s | 13%; 4.79 s |
-| Stalls, 100 ms blocks, 120,000/s for 20 s | 30%; 3.32 s | 9%; 3.63 s |
-| A chain of 41,000/s with that limit, flooded for 30 s | Longest gap between blocks 3.7 s; 6.4 s | **7.9 s; 16.8 s** |
+| Stalls, 120,000/s for 60 s | 18%; 4.05 s | 15%; 3.83 s |
+| Stalls, 160,000/s for 20 s | 35%; 4.30 s | 26%; 4.24 s |
+| Stalls, 100 ms blocks, 120,000/s for 20 s | 30%; 3.32 s | 24%; 3.35 s |
+| Hosts that carry 41,000/s behind fast producers, flooded for 30 s | Longest gap between blocks 3.7 s; 6.4 s | **7.9 s; 15.9 s** |
 
-The last row is the cost of a limit that the machines cannot carry: the first blocks of a flood are long, and their backlog drains slowly.
+The last row is the cost of a limit that the hosts cannot carry: the first blocks of a flood are long, and their backlog drains slowly.

@@ -42,9 +42,11 @@ type capacityEstimator struct {
 	// maxCapacity is what the full blocks of one period hold.
 	maxCapacity int
 	// declaredCapacity is 0 unless max_block_transactions is above its default. That limit then states that the chain carries
-	// a full block in each interval, at most once a second. It counts as proven whenever assumedRate applies, and a proof
-	// lasts until a stage takes two periods (journal/declared-capacity.md).
+	// a full block in each interval, at most once a second (journal/declared-capacity.md).
 	declaredCapacity int
+	// capacityFloor is 0 on other chains. It starts at declaredCapacity, and keeps the highest proof until a stage takes 1.5 periods.
+	// A shorter stall delays a small block as much as a large one, so smaller blocks would only lower the rate.
+	capacityFloor int
 
 	capacity int
 	// upperBound is that of the last block, and provenCapacity is its lower bound within its parent's upper bound.
@@ -62,8 +64,6 @@ func newCapacityEstimator(parameters *protocol.Parameters, fullBlockSize int) ca
 	e.drain = drainMeter{targetDelay: time.Duration(e.depth+1) * e.period, minLimit: (e.depth + 1) * minCapacity, depth: e.depth}
 	if parameters.MaxBlockTransactions > protocol.MaxBlockTransactionsLimit {
 		e.declaredCapacity = int(float64(fullBlockSize) * e.period.Seconds() / max(e.interval, time.Second).Seconds())
-		// Blocks of that size are in flight for nearly the whole target delay, which would leave no transfers for the next one.
-		e.drain.targetDelay += e.period
 	}
 	e.resetCapacity()
 	e.maxCapacity = max(int(float64(fullBlockSize)*e.period.Seconds()/e.interval.Seconds()), minCapacity)
@@ -76,7 +76,7 @@ func (e *capacityEstimator) getAssumedCapacity() int {
 
 // resetCapacity returns to the estimate of a chain without measurements.
 func (e *capacityEstimator) resetCapacity() {
-	e.capacity, e.provenCapacity = e.getAssumedCapacity(), max(e.provenCapacity, float64(e.declaredCapacity))
+	e.capacity, e.capacityFloor = e.getAssumedCapacity(), e.declaredCapacity
 }
 
 // computeStageTime returns the time for which a block occupied its slowest stage. The wait for the previous block to
@@ -103,14 +103,17 @@ func (e *capacityEstimator) computeBounds(transferCount int, stageTime time.Dura
 	return lowerBound, max(lowerBound, count*(e.period-maxFixedCost).Seconds()/(stageTime-maxFixedCost).Seconds())
 }
 
-func (e *capacityEstimator) applyUpperBound(upperBound float64) {
-	e.capacity = int(max(min(float64(e.capacity), upperBound), e.provenCapacity, minCapacity))
+func (e *capacityEstimator) applyUpperBound(upperBound float64, stageTime time.Duration) {
+	if stageTime > e.period*3/2 {
+		e.capacityFloor = 0
+	}
+	e.capacity = max(int(max(min(float64(e.capacity), upperBound), e.provenCapacity)), e.capacityFloor, minCapacity)
 }
 
 // observeOrdering applies a block's first stage to its child, which is built before the block is committed.
 func (e *capacityEstimator) observeOrdering(transferCount int, duration time.Duration) {
 	_, upperBound := e.computeBounds(transferCount, duration)
-	e.applyUpperBound(upperBound)
+	e.applyUpperBound(upperBound, duration)
 }
 
 // observeBlock records a committed block of transferCount transfers.
@@ -123,22 +126,19 @@ func (e *capacityEstimator) observeBlock(transferCount int, times BlockTimes, co
 	} else if commitTime.Sub(e.boundTime) >= boundLifetime {
 		e.resetCapacity()
 	}
-	e.applyUpperBound(upperBound)
-	proof := min(lowerBound, e.upperBound)
-	if e.declaredCapacity > 0 && e.stageTime <= 2*e.period {
-		// A short stall delays a small block as much as a large one, so smaller blocks would only lower the rate.
-		proof = max(proof, e.provenCapacity)
+	e.applyUpperBound(upperBound, e.stageTime)
+	e.provenCapacity, e.upperBound = min(lowerBound, e.upperBound), upperBound
+	if e.capacity = max(e.capacity, int(e.provenCapacity)); e.declaredCapacity > 0 {
+		e.capacityFloor = max(e.capacityFloor, int(e.provenCapacity))
 	}
-	e.provenCapacity, e.upperBound = proof, upperBound
-	e.capacity = max(e.capacity, int(e.provenCapacity))
 }
 
 // getBlockLimit takes the counts of the pending transfers that are verified, and that wait for verification. While that
-// wait is long, admission alone saturates the cores, so a block holds only what earlier ones have proven.
+// wait is long, admission alone saturates the cores, so a block holds only what earlier ones have proven, or a quarter of capacityFloor.
 func (e *capacityEstimator) getBlockLimit(verifiedCount, incomingCount int) int {
 	limit := e.capacity
 	if incomingCount > verifiedCount/8 {
-		limit = max(int(e.provenCapacity), minCapacity)
+		limit = max(int(e.provenCapacity), e.capacityFloor/4, minCapacity)
 	}
 	// The blocks in flight share the backlog. That still lets the final rate rise.
 	return e.drain.applyLimit(min(limit, e.maxCapacity), e.depth)

@@ -232,8 +232,8 @@ func TestChainWithLargeBlocksPostponesNothingOfAFirstPeak(t *testing.T) {
 	for _, idleDuration := range []time.Duration{0, 5 * time.Second, 3 * boundLifetime} {
 		m := newLargeBlockModel(3500 * time.Nanosecond)
 		m.offerLoad(0, idleDuration)
-		if limit := m.getBlockLimit(100_000, 50_000); limit != m.fullBlockSize {
-			t.Errorf("after %s: the block limit is %d while verification lags, expected %d", idleDuration, limit, m.fullBlockSize)
+		if limit := m.getBlockLimit(100_000, 50_000); limit != m.fullBlockSize/4 {
+			t.Errorf("after %s: the block limit is %d while verification lags, expected %d", idleDuration, limit, m.fullBlockSize/4)
 		}
 		if result := m.offerLoad(200_000, 2*boundLifetime); result.refusedCount+result.maxLeftCount > 0 {
 			t.Errorf("after %s: result is %+v, expected no refused or postponed transfer", idleDuration, result)
@@ -258,7 +258,17 @@ func TestSlowChainRefutesItsDeclaredCapacity(t *testing.T) {
 	m := newLargeBlockModel(time.Second / peakRate)
 	m.offerLoad(200_000, 30*time.Second)
 	result := m.offerLoad(200_000, time.Minute)
-	if limit := m.getBacklogLimit(m.pendingCount, 0); result.finalCount < 54*peakRate || result.maxDuration > 2500*time.Millisecond || limit > 4*peakRate {
-		t.Errorf("result is %+v with a backlog limit of %d, expected 90%% of %d/s, blocks within 2.5 s and a limit of at most 4 s", result, limit, peakRate)
+	if limit := m.getBacklogLimit(m.pendingCount, 0); result.finalCount < 54*peakRate || result.maxDuration > 2500*time.Millisecond || limit > 3*peakRate*21/20 {
+		t.Errorf("result is %+v with a backlog limit of %d, expected 90%% of %d/s, blocks within 2.5 s and a limit of 3 s", result, limit, peakRate)
+	}
+}
+
+func TestSlowOrderingRefutesADeclaredCapacityBeforeTheCommit(t *testing.T) {
+	m := newLargeBlockModel(0)
+	for _, duration := range []time.Duration{1500 * time.Millisecond, 1600 * time.Millisecond} {
+		m.observeOrdering(120_000, duration)
+		if limit := m.getBlockLimit(200_000, 0); (limit < 120_000) != (duration > 1500*time.Millisecond) {
+			t.Errorf("the block limit is %d after an ordering of 120000 transfers in %s", limit, duration)
+		}
 	}
 }
