@@ -216,7 +216,7 @@ func (a *adversary) handleHostRestart(host *node) {
 	}
 	a.rewoundUntil[host.peer] = a.scheduler.Elapsed() + duration
 	for _, target := range slices.Backward(a.positions) {
-		if a.observer.signedHeaders[signerHeight{host.peer, target.getHeight()}] != nil {
+		if a.observer.signing.signedHeaders[signerHeight{host.peer, target.getHeight()}] != nil {
 			a.scheduler.After(duration, func() { a.sealSibling(target) })
 			return
 		}

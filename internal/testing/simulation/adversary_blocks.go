@@ -146,11 +146,11 @@ func (a *adversary) attackRestart(target *position) {
 		return
 	}
 	p.loop.stallRate = 0.25
-	a.crashTrigger = func(sender *node, message any) {
+	a.faults.crashTrigger = func(sender *node, message any) {
 		if _, isVote := message.(*wire.Vote); !isVote || sender != victim {
 			return
 		}
-		a.crashTrigger = nil
+		a.faults.crashTrigger = nil
 		a.scheduler.After(0, func() {
 			a.count(counterRestartAttack)
 			victim.crash(true)
@@ -239,7 +239,7 @@ func (a *adversary) seal(target *position, named *protocol.Certificate, skipCoun
 		sealed.complyTime = a.scheduler.Elapsed() + a.scheduler.DrawDuration(0, time.Second)
 	}
 	a.writeTrace("adversary seals %.6s: height %d, number %d, fault %v", sealed.hash, height, number, o.findFault(sealed.block))
-	o.markSealed(sealed.block)
+	o.signing.markSealed(sealed.block)
 	a.offers = append(a.offers, sealed)
 	a.scheduler.After(0, func() { a.sendOffer(sealed) })
 	return sealed

@@ -102,7 +102,7 @@ func (o *observer) observeVote(host *node, b *block, setHash protocol.Hash, draw
 	if len(checkers) < len(keyIndexes) {
 		o.reportViolation(PromiseEpochs, "%s votes at height %d with a key outside the pool of epoch %d", host.name, b.getHeader().Height, o.getEpoch(b).Index)
 	}
-	o.checkSingleVote(host, b)
+	o.signing.checkSingleVote(host, b)
 	o.checkVotedBuckets(host, b, draw, checkers)
 	o.checkVotedAnnouncement(host, b)
 	b.voters, b.votedDrawCount = b.voters|1<<host.peer, max(b.votedDrawCount, draw+1)
@@ -155,7 +155,7 @@ func (o *observer) acceptCertificate(b *block, certificate *protocol.Certificate
 }
 
 func (o *observer) observeVoidVote(host *node, b *block) {
-	o.checkSingleVote(host, b)
+	o.signing.checkSingleVote(host, b)
 	o.checkAccusation(host, b)
 	o.countIf(b.voters&(1<<host.peer) != 0, counterVoidAfterVote)
 	b.hasVoidVote = true

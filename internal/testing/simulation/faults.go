@@ -10,22 +10,22 @@ import (
 )
 
 // faultKinds holds each fault's injection. A fault ends by itself after a seeded duration, or at healing.
-var faultKinds = []func(*simulation){
-	(*simulation).injectLoss,
-	(*simulation).injectTypeLoss,
-	(*simulation).injectDelay,
-	(*simulation).injectDuplication,
-	(*simulation).injectPartition,
-	(*simulation).injectPause,
-	(*simulation).injectSlowWork,
-	(*simulation).injectClockSkew,
-	(*simulation).injectCrash,
-	(*simulation).injectCrashAfterSigning,
-	(*simulation).injectRestartOfAll,
-	(*simulation).injectWriteFailure,
-	(*simulation).injectEmptyDisks,
-	(*simulation).injectOldDisk,
-	(*simulation).injectProducerClockStep,
+var faultKinds = []func(*faultInjector){
+	(*faultInjector).injectLoss,
+	(*faultInjector).injectTypeLoss,
+	(*faultInjector).injectDelay,
+	(*faultInjector).injectDuplication,
+	(*faultInjector).injectPartition,
+	(*faultInjector).injectPause,
+	(*faultInjector).injectSlowWork,
+	(*faultInjector).injectClockSkew,
+	(*faultInjector).injectCrash,
+	(*faultInjector).injectCrashAfterSigning,
+	(*faultInjector).injectRestartOfAll,
+	(*faultInjector).injectWriteFailure,
+	(*faultInjector).injectEmptyDisks,
+	(*faultInjector).injectOldDisk,
+	(*faultInjector).injectProducerClockStep,
 }
 
 // lossTargets are the messages whose selective loss splits the nodes' views.
@@ -38,16 +38,26 @@ var lossTargets = []wire.Message{
 // leafLossTargets are the further ones of a network with leaves.
 var leafLossTargets = []wire.Message{&wire.SurveyQuery{}, &wire.SurveyAnswer{}, &wire.SurveyResult{}, &wire.SumRequest{}, &wire.Share{}, &wire.PartialSum{}}
 
-func (s *simulation) scheduleFault() {
+// faultInjector starts a seed's network, process and disk faults, and ends them.
+type faultInjector struct {
+	simulation *simulation
+	linkRules  []*linkRule
+	// crashTrigger, if not nil, sees each message that one of the simulation's nodes sends.
+	crashTrigger func(sender *node, message any)
+}
+
+func (f *faultInjector) scheduleFault() {
+	s := f.simulation
 	s.repeat(s.MeanFaultGap, func() {
 		if !s.isHealed && len(s.FaultKinds) > 0 {
-			faultKinds[choose(s.random, s.FaultKinds...)](s)
+			faultKinds[choose(s.random, s.FaultKinds...)](f)
 		}
 	})
 }
 
 // scheduleUndo runs undo when a fault ends, unless healing comes first.
-func (s *simulation) scheduleUndo(undo func()) {
+func (f *faultInjector) scheduleUndo(undo func()) {
+	s := f.simulation
 	duration := s.scheduler.DrawDuration(0, choose(s.random, 100*time.Millisecond, time.Second, time.Second, 4*time.Second))
 	s.scheduler.After(duration, func() {
 		if !s.isHealed {
@@ -56,11 +66,12 @@ func (s *simulation) scheduleUndo(undo func()) {
 	})
 }
 
-func (s *simulation) scheduleRestart(n *node) {
+func (f *faultInjector) scheduleRestart(n *node) {
+	s := f.simulation
 	if s.isHealed {
 		n.start()
 	}
-	s.scheduleUndo(func() {
+	f.scheduleUndo(func() {
 		n.start()
 		if s.adversary != nil {
 			s.adversary.handleHostRestart(n)
@@ -69,9 +80,10 @@ func (s *simulation) scheduleRestart(n *node) {
 }
 
 // heal ends every fault. Clocks stay apart by up to a tenth of max_clock_drift_ms.
-func (s *simulation) heal() {
+func (f *faultInjector) heal() {
+	s := f.simulation
 	s.writeTrace("healing")
-	s.isHealed, s.linkRules, s.crashTrigger = true, nil, nil
+	s.isHealed, f.linkRules, f.crashTrigger = true, nil, nil
 	s.healedEpoch = s.chain.GetLatestEpoch().Index
 	s.network.Heal()
 	for _, n := range s.nodes {
@@ -89,11 +101,12 @@ func (s *simulation) heal() {
 
 // injectTotalDiskLoss empties the disks of all producers, or of all hosts if the adversary replaces those. During an open
 // height that can halt finality for good, so a seed without a script has it only if it checks only safety.
-func (s *simulation) injectTotalDiskLoss() {
+func (f *faultInjector) injectTotalDiskLoss() {
+	s := f.simulation
 	for _, n := range s.nodes {
 		if n.isProducer() || s.hasAdversary() {
 			n.hasLostDisk = true
-			s.replaceDisk(n, newEmptyDisk(), counterEmptyDisk)
+			f.replaceDisk(n, newEmptyDisk(), counterEmptyDisk)
 			if s.adversary != nil {
 				s.adversary.handleHostRestart(n)
 			}
@@ -101,35 +114,37 @@ func (s *simulation) injectTotalDiskLoss() {
 	}
 }
 
-func (s *simulation) addLinkRule(rule *linkRule) {
+func (f *faultInjector) addLinkRule(rule *linkRule) {
+	s := f.simulation
 	rule.senders, rule.receivers = s.drawPeerSet(choose(s.random, 0.3, 1)), s.drawPeerSet(choose(s.random, 0.3, 0.6, 1))
 	s.writeTrace("link rule %+v", *rule)
-	s.linkRules = append(s.linkRules, rule)
-	s.scheduleUndo(func() {
-		s.linkRules = slices.DeleteFunc(s.linkRules, func(other *linkRule) bool { return other == rule })
+	f.linkRules = append(f.linkRules, rule)
+	f.scheduleUndo(func() {
+		f.linkRules = slices.DeleteFunc(f.linkRules, func(other *linkRule) bool { return other == rule })
 	})
 }
 
-func (s *simulation) injectLoss() {
-	s.addLinkRule(&linkRule{lossRate: choose(s.random, 0.02, 0.2, 0.6)})
+func (f *faultInjector) injectLoss() {
+	f.addLinkRule(&linkRule{lossRate: choose(f.simulation.random, 0.02, 0.2, 0.6)})
 }
 
-func (s *simulation) injectTypeLoss() {
+func (f *faultInjector) injectTypeLoss() {
 	targets := lossTargets
-	if s.overlay != nil {
+	if f.simulation.overlay != nil {
 		targets = slices.Concat(lossTargets, leafLossTargets)
 	}
-	s.addLinkRule(&linkRule{lossRate: 1, messageType: reflect.TypeOf(choose(s.random, targets...))})
+	f.addLinkRule(&linkRule{lossRate: 1, messageType: reflect.TypeOf(choose(f.simulation.random, targets...))})
 }
 
-func (s *simulation) injectDelay() {
-	s.addLinkRule(&linkRule{maxDelay: choose(s.random, 50*time.Millisecond, 300*time.Millisecond, 1500*time.Millisecond)})
+func (f *faultInjector) injectDelay() {
+	f.addLinkRule(&linkRule{maxDelay: choose(f.simulation.random, 50*time.Millisecond, 300*time.Millisecond, 1500*time.Millisecond)})
 }
 
-func (s *simulation) injectDuplication() { s.addLinkRule(&linkRule{duplicationRate: 0.3}) }
+func (f *faultInjector) injectDuplication() { f.addLinkRule(&linkRule{duplicationRate: 0.3}) }
 
 // injectPartition cuts a seeded side, or all producers, from the rest, in one direction or both.
-func (s *simulation) injectPartition() {
+func (f *faultInjector) injectPartition() {
+	s := f.simulation
 	side, isOneWay := s.drawPeerSet(choose(s.random, 0.2, 0.5)), s.drawChance(0.4)
 	if isProducerSide := s.drawChance(0.5); s.drawChance(0.2) {
 		for peer := range side {
@@ -147,28 +162,31 @@ func (s *simulation) injectPartition() {
 		}
 	}
 	setBlocked(true)
-	s.scheduleUndo(func() { setBlocked(false) })
+	f.scheduleUndo(func() { setBlocked(false) })
 }
 
-func (s *simulation) injectPause() {
+func (f *faultInjector) injectPause() {
+	s := f.simulation
 	if n := choose(s.random, s.nodes...); n.process != nil {
 		s.writeTrace("%s pauses", n.name)
 		n.process.loop.Pause()
-		s.scheduleUndo(n.process.loop.Resume)
+		f.scheduleUndo(n.process.loop.Resume)
 	}
 }
 
 // injectSlowWork slows and reorders a node's disk writes and verifications.
-func (s *simulation) injectSlowWork() {
+func (f *faultInjector) injectSlowWork() {
+	s := f.simulation
 	if n := choose(s.random, s.nodes...); n.process != nil {
 		s.writeTrace("%s has slow work", n.name)
 		loop := n.process.loop
 		loop.MaxWorkDelay, loop.stallRate = choose(s.random, s.MaxWorkDelay, 50*time.Millisecond, 400*time.Millisecond), 0.2
-		s.scheduleUndo(func() { loop.MaxWorkDelay, loop.stallRate = s.MaxWorkDelay, 0 })
+		f.scheduleUndo(func() { loop.MaxWorkDelay, loop.stallRate = s.MaxWorkDelay, 0 })
 	}
 }
 
-func (s *simulation) injectClockSkew() {
+func (f *faultInjector) injectClockSkew() {
+	s := f.simulation
 	limit := 3 * s.chain.GetGenesisEpoch().MaxClockDrift() / 2
 	n := choose(s.random, s.nodes...)
 	n.setClockOffset(s.scheduler.DrawDuration(-limit, limit))
@@ -181,87 +199,96 @@ func (n *node) setClockOffset(offset time.Duration) {
 	}
 }
 
-func (s *simulation) crashAndRestart(n *node) {
-	n.crash(s.drawChance(0.8))
-	s.scheduleRestart(n)
+func (f *faultInjector) crashAndRestart(n *node) {
+	n.crash(f.simulation.drawChance(0.8))
+	f.scheduleRestart(n)
 }
 
-func (s *simulation) injectCrash() { s.crashAndRestart(choose(s.random, s.nodes...)) }
+func (f *faultInjector) injectCrash() {
+	f.crashAndRestart(choose(f.simulation.random, f.simulation.nodes...))
+}
 
 // injectCrashAfterSigning crashes a node just after a signature leaves it, when a missing sync matters.
-func (s *simulation) injectCrashAfterSigning() {
+func (f *faultInjector) injectCrashAfterSigning() {
+	s := f.simulation
 	target := reflect.TypeOf(choose[wire.Message](s.random, &wire.Vote{}, &wire.Vote{}, &wire.VoidVote{}, &wire.ListSignature{}, &wire.Ordering{}, &wire.SealShare{}))
-	s.crashTrigger = func(sender *node, message any) {
+	f.crashTrigger = func(sender *node, message any) {
 		if p := sender.process; reflect.TypeOf(message) == target && s.drawChance(0.5) {
-			s.crashTrigger = nil
+			f.crashTrigger = nil
 			s.scheduler.After(s.scheduler.DrawDuration(0, choose(s.random, 0, s.MaxNetworkDelay)), func() {
 				if sender.process == p && !s.isHealed {
-					s.crashAndRestart(sender)
+					f.crashAndRestart(sender)
 				}
 			})
 		}
 	}
 }
 
-func (s *simulation) injectRestartOfAll() {
+func (f *faultInjector) injectRestartOfAll() {
+	s := f.simulation
 	share := choose(s.random, 0.5, 1)
 	for _, n := range s.nodes {
 		if s.drawChance(share) {
-			s.crashAndRestart(n)
+			f.crashAndRestart(n)
 		}
 	}
 }
 
-func (s *simulation) injectWriteFailure() {
+func (f *faultInjector) injectWriteFailure() {
+	s := f.simulation
 	if n := choose(s.random, s.nodes...); n.process != nil {
 		s.writeTrace("%s has a failing disk", n.name)
 		n.failDiskAfter(8)
 	}
 }
 
-func (s *simulation) mayLoseDisk(n *node) bool {
+func (f *faultInjector) mayLoseDisk(n *node) bool {
+	s := f.simulation
 	if n.isProducer() {
 		return s.MayProducerLoseDisk[n.peer]
 	}
 	return s.MayHostLoseRecord[positions.GetHostIndex(s.chain, n.peer)]
 }
 
-func (s *simulation) injectEmptyDisks() {
+func (f *faultInjector) injectEmptyDisks() {
+	s := f.simulation
 	share := choose(s.random, 0.2, 0.5, 1)
 	for _, n := range s.nodes {
-		if s.mayLoseDisk(n) && s.drawChance(share) {
+		if f.mayLoseDisk(n) && s.drawChance(share) {
 			n.hasLostDisk = true
-			s.replaceDisk(n, newEmptyDisk(), counterEmptyDisk)
+			f.replaceDisk(n, newEmptyDisk(), counterEmptyDisk)
 		}
 	}
 }
 
 // injectOldDisk restores a copy of a disk later. A rolled-back signing record counts as dishonest stake where
 // producers seal twice, so there the copy leaves the record out, as a backup does.
-func (s *simulation) injectOldDisk() {
+func (f *faultInjector) injectOldDisk() {
+	s := f.simulation
 	n := choose(s.random, s.nodes...)
 	keepsRecord := n.isProducer() || s.isProgressRequired()
-	if n.isProducer() && !s.mayLoseDisk(n) {
+	if n.isProducer() && !f.mayLoseDisk(n) {
 		return
 	}
 	backup := n.disk.clone()
-	s.scheduleUndo(func() {
+	f.scheduleUndo(func() {
 		if n.hasOldDisk = keepsRecord; !keepsRecord {
 			n.hasLostDisk, backup.files = true, newEmptyDisk().files
 		}
-		s.replaceDisk(n, backup, counterOldDisk)
+		f.replaceDisk(n, backup, counterOldDisk)
 		if !n.isProducer() {
 			s.observer.recordForgottenLists(n, backup)
 		}
 	})
 }
 
-func (s *simulation) replaceDisk(n *node, replacement disk, counter Counter) {
+func (f *faultInjector) replaceDisk(n *node, replacement disk, counter Counter) {
+	s := f.simulation
 	s.countIf(counter == counterEmptyDisk && n.hasTwoOpenHeights(), counterPipelinedLogLoss)
 	n.crash(true)
 	s.writeTrace("%s gets an %s", n.name, counter)
 	s.count(counter)
 	n.disk = replacement
 	n.diskGeneration++
-	s.scheduleRestart(n)
+	f.scheduleRestart(n)
 }

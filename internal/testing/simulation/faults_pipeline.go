@@ -17,10 +17,10 @@ func (s *simulation) schedulePipelineFaults() {
 		if s.isHealed {
 			return
 		}
-		s.addLinkRule(&linkRule{lossRate: 1, messageType: reflect.TypeOf(choose[wire.Message](s.random, &wire.Vote{}, &wire.Final{}, &wire.SealedBlock{}))})
-		s.crashTrigger = func(sender *node, message any) {
+		s.faults.addLinkRule(&linkRule{lossRate: 1, messageType: reflect.TypeOf(choose[wire.Message](s.random, &wire.Vote{}, &wire.Final{}, &wire.SealedBlock{}))})
+		s.faults.crashTrigger = func(sender *node, message any) {
 			if _, isOrdering := message.(*wire.Ordering); isOrdering && sender.hasTwoOpenHeights() && s.drawChance(0.3) {
-				s.crashTrigger = nil
+				s.faults.crashTrigger = nil
 				s.scheduler.After(0, func() { s.failProducer(sender) })
 			}
 		}
@@ -31,18 +31,18 @@ func (s *simulation) schedulePipelineFaults() {
 func (s *simulation) failProducer(n *node) {
 	switch {
 	case s.isHealed || n.process == nil:
-	case s.mayLoseDisk(n) && s.drawChance(0.7):
+	case s.faults.mayLoseDisk(n) && s.drawChance(0.7):
 		replacement := newEmptyDisk()
 		if s.drawChance(0.5) {
 			replacement = n.disk.clone()
 			assertSuccess(errors.Join(replacement.files.Rename(agreement.LogFileName, "lost"), replacement.files.SyncDirectory()))
 		}
 		n.hasLostDisk = true
-		s.replaceDisk(n, replacement, counterEmptyDisk)
+		s.faults.replaceDisk(n, replacement, counterEmptyDisk)
 	case s.drawChance(0.3):
-		s.injectRestartOfAll()
+		s.faults.injectRestartOfAll()
 	default:
-		s.crashAndRestart(n)
+		s.faults.crashAndRestart(n)
 	}
 }
 

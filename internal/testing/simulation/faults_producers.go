@@ -14,7 +14,8 @@ import (
 
 // injectProducerClockStep moves the clocks of many producers an hour ahead. A seal of that time would break progress.
 // Restarts make them depend on the hosts' answers, because a new process cannot see the step.
-func (s *simulation) injectProducerClockStep() {
+func (f *faultInjector) injectProducerClockStep() {
+	s := f.simulation
 	share, isRestarted := choose(s.random, 0.7, 1), s.drawChance(0.5)
 	for _, n := range s.nodes {
 		if !n.isProducer() || !s.drawChance(share) {
@@ -23,10 +24,10 @@ func (s *simulation) injectProducerClockStep() {
 		s.writeTrace("%s has a clock step of 1h", n.name)
 		s.count(counterClockStep)
 		if n.setClockOffset(time.Hour); isRestarted {
-			s.crashAndRestart(n)
+			f.crashAndRestart(n)
 		}
 		if s.drawChance(0.5) {
-			s.scheduleUndo(func() { n.setClockOffset(0) })
+			f.scheduleUndo(func() { n.setClockOffset(0) })
 		}
 	}
 }
@@ -43,22 +44,22 @@ func (d *dishonestHosts) forgeClockAnswer() *wire.ClockAnswer {
 // From that precommit on, hosts receive no seal or no bucket.
 func (s *simulation) injectDatabaseLoss() {
 	isInjected := false
-	s.crashTrigger = func(_ *node, message any) {
+	s.faults.crashTrigger = func(_ *node, message any) {
 		if _, isShare := message.(*wire.SealShare); !isShare || s.observer.getFinalNumber() < firstAttackedNumber || !s.drawChance(0.1) {
 			return
 		}
 		allPeers, lostType := s.drawPeerSet(1), reflect.TypeOf(choose[wire.Message](s.random, &wire.SealedBlock{}, &wire.Shards{}))
-		s.crashTrigger, s.linkRules = nil, []*linkRule{{senders: allPeers, receivers: allPeers, lossRate: 1, messageType: lostType}}
+		s.faults.crashTrigger, s.faults.linkRules = nil, []*linkRule{{senders: allPeers, receivers: allPeers, lossRate: 1, messageType: lostType}}
 		s.scheduler.After(s.scheduler.DrawDuration(0, choose(s.random, 2*s.MaxNetworkDelay, 2*scriptBlockInterval)), func() {
 			for _, n := range s.nodes {
 				if n.isProducer() {
 					n.crash(true)
 					n.removeDatabase()
-					s.scheduleRestart(n)
+					s.faults.scheduleRestart(n)
 				}
 			}
 			s.count(counterLostDatabases)
-			isInjected, s.linkRules = true, nil
+			isInjected, s.faults.linkRules = true, nil
 		})
 	}
 	s.runUntil(2*s.FaultDuration, func() bool { return isInjected })

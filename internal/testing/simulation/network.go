@@ -39,7 +39,7 @@ func (s *simulation) startNetwork() {
 	s.ports, s.links = map[wire.Peer]*port{}, linkTable{make([]uint64, s.getPeerCount()), make([]uint64, s.getPeerCount())}
 	s.network.Filter, s.network.HasLink = s.isDelivered, s.links.hasLink
 	s.network.ExtraDelay = func(sender, receiver wire.Peer, message wire.Message) (delay time.Duration) {
-		for _, rule := range s.linkRules {
+		for _, rule := range s.faults.linkRules {
 			if rule.maxDelay > 0 && rule.matches(sender, receiver, message) {
 				delay += s.scheduler.DrawDuration(0, rule.maxDelay)
 			}
@@ -54,7 +54,7 @@ func (s *simulation) isHiddenSeal(sender wire.Peer, message wire.Message) bool {
 }
 
 func (s *simulation) isDelivered(sender, receiver wire.Peer, message wire.Message) bool {
-	return !s.isHiddenSeal(sender, message) && !slices.ContainsFunc(s.linkRules, func(rule *linkRule) bool {
+	return !s.isHiddenSeal(sender, message) && !slices.ContainsFunc(s.faults.linkRules, func(rule *linkRule) bool {
 		return rule.lossRate > 0 && rule.matches(sender, receiver, message) && s.drawChance(rule.lossRate)
 	})
 }
@@ -109,8 +109,8 @@ func (p *port) Send(message wire.Message, peers ...wire.Peer) {
 	if !s.isHiddenSeal(p.self, message) || s.overlay == nil { // isDelivered does not see a seal in an envelope
 		p.Network.Send(message, peers...)
 	}
-	if s.crashTrigger != nil && p.node != nil {
-		s.crashTrigger(p.node, message)
+	if s.faults.crashTrigger != nil && p.node != nil {
+		s.faults.crashTrigger(p.node, message)
 	}
 }
 
@@ -124,7 +124,7 @@ type duplicatingLinks struct {
 func (l duplicatingLinks) Send(message wire.Message, peers ...wire.Peer) {
 	s := l.simulation
 	l.Network.Send(message, peers...)
-	for _, rule := range s.linkRules {
+	for _, rule := range s.faults.linkRules {
 		for _, peer := range peers {
 			if rule.duplicationRate > 0 && rule.matches(l.self, peer, message) && s.drawChance(rule.duplicationRate) {
 				s.scheduler.After(s.scheduler.DrawDuration(0, 2*time.Second), func() { l.Network.Send(message, peer) })

@@ -214,7 +214,7 @@ func (n *node) handleFatalError(p *process, err error) {
 	s.scheduler.After(s.scheduler.DrawDuration(0, 200*time.Millisecond), func() {
 		if n.process == p {
 			n.crash(true)
-			s.scheduleRestart(n)
+			s.faults.scheduleRestart(n)
 		}
 	})
 }

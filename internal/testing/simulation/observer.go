@@ -46,9 +46,8 @@ type observer struct {
 	isNoticeKnown map[string]bool
 
 	checkedCertificates map[protocol.Hash]bool
-	signedHeaders       map[signerHeight]*block
-	orderingRecords     map[orderingPosition]protocol.Hash
-	participations      map[signerInstance]*participation
+	signing             signingChecker
+	receipts            receiptChecker
 	// allowedReceivers has a bit for each peer. It is empty without leaves.
 	allowedReceivers map[sentMessage]uint64
 }
@@ -106,9 +105,13 @@ func newObserver(s *simulation) *observer {
 		blocks: map[protocol.Hash]*block{}, bodies: map[protocol.Hash]*body{}, certificates: map[protocol.Hash]*protocol.Certificate{},
 		listSets: map[protocol.Hash]protocol.ListSet{}, lists: map[protocol.Hash]*list{}, voids: map[uint64]*protocol.VoidCertificate{},
 		epochState: s.chain.GetFirstEpochState(), nextStates: map[protocol.Hash]*protocol.EpochState{}, updates: map[protocol.Hash]*protocol.Update{},
-		checkedCertificates: map[protocol.Hash]bool{}, signedHeaders: map[signerHeight]*block{}, orderingRecords: map[orderingPosition]protocol.Hash{},
-		isNoticeKnown: map[string]bool{}, participations: map[signerInstance]*participation{}, allowedReceivers: map[sentMessage]uint64{},
+		checkedCertificates: map[protocol.Hash]bool{},
+		isNoticeKnown:       map[string]bool{}, allowedReceivers: map[sentMessage]uint64{},
 	}
+	o.signing = signingChecker{
+		observer: o, signedHeaders: map[signerHeight]*block{}, orderingRecords: map[orderingPosition]protocol.Hash{}, participations: map[signerInstance]*participation{},
+	}
+	o.receipts.observer = o
 	for checker := range s.chain.GetGenesisEpoch().CheckerCount {
 		if s.IsHostDishonest[s.chain.GetGenesisEpoch().FindHost(checker)] {
 			o.dishonestCheckers.Set(checker)
@@ -174,14 +177,14 @@ func (o *observer) observeMessage(sender *node, message wire.Message) {
 			o.certificates[m.Named.Hash()] = m.Named
 		}
 	case *wire.Ordering:
-		o.observeOrdering(sender, m)
+		o.signing.observeOrdering(sender, m)
 	case *wire.SealShare:
 		if sender != nil {
-			o.observeSealShare(sender, o.blocks[m.HeaderHash])
+			o.signing.observeSealShare(sender, o.blocks[m.HeaderHash])
 		}
 	case *wire.SealQuery:
 		if sender != nil {
-			o.getParticipation(sender, m.Instance).hasQueried = true
+			o.signing.getParticipation(sender, m.Instance).hasQueried = true
 		}
 	case *wire.SealedBlock:
 		o.listSets[m.ListSet.Hash()] = m.ListSet
@@ -269,7 +272,7 @@ type observedSealKey struct {
 func (k observedSealKey) Sign(message []byte) [bls.SignatureSize]byte {
 	o := k.node.simulation.observer
 	_, fields := splitMessage(message)
-	o.checkShareQuorum(k.node, o.blocks[protocol.Hash(fields)])
+	o.signing.checkShareQuorum(k.node, o.blocks[protocol.Hash(fields)])
 	o.countIf(k.epoch.Index > 1 && !slices.Contains(o.listProducerPositions(o.chain.GetEpoch(k.epoch.FirstNumber-1)), k.node.peer), counterProducerReturned)
 	return k.epoch.Scheme.(*linearScheme).signShare(slices.Index(o.listProducerPositions(k.epoch), k.node.peer), message)
 }

@@ -54,30 +54,30 @@ func (s *simulation) injectTotalOutage() {
 	getHighestNumber := func() (number uint64) {
 		for _, n := range s.nodes {
 			if n.isProducer() && n.process != nil {
-				number = max(number, s.observer.checkStatus(n).FinalNumber)
+				number = max(number, s.observer.receipts.checkStatus(n).FinalNumber)
 			}
 		}
 		return number
 	}
 	var receiptNumber uint64
-	s.crashTrigger = func(_ *node, message any) {
+	s.faults.crashTrigger = func(_ *node, message any) {
 		vote, isVote := message.(*wire.Vote)
 		if !isVote || vote.Height < firstAttackedNumber || s.observer.blocks[vote.Vote.HeaderHash].getHeader().TransactionCount == 0 || !s.drawChance(0.2) {
 			return
 		}
-		s.crashTrigger = nil
+		s.faults.crashTrigger = nil
 		s.scheduler.After(s.scheduler.DrawDuration(0, choose(s.random, 4*s.MaxNetworkDelay, scriptBlockInterval/4, scriptBlockInterval)), func() {
 			receiptNumber, s.HasCorrectQuorum = getHighestNumber(), false
 			for _, n := range s.nodes {
 				if n.crash(true); !n.isProducer() {
-					s.scheduleRestart(n)
+					s.faults.scheduleRestart(n)
 				}
 			}
-			s.injectTotalDiskLoss()
+			s.faults.injectTotalDiskLoss()
 		})
 	}
 	if !s.runUntil(s.FaultDuration, func() bool { return receiptNumber > 0 }) {
-		s.crashTrigger = nil
+		s.faults.crashTrigger = nil
 		return
 	}
 	if s.runUntil(progressTimeout, func() bool { return getHighestNumber() >= receiptNumber }) {

@@ -22,13 +22,13 @@ func (s *simulation) checkProgress() {
 	healedNumber := o.getFinalNumber()
 	if !s.isProgressRequired() {
 		if s.drawChance(0.5) {
-			s.injectTotalDiskLoss()
+			s.faults.injectTotalDiskLoss()
 		}
 		s.runUntil(safetyOnlyDuration, func() bool { return o.getFinalNumber() > healedNumber+1 })
 		return
 	}
 	s.requireProgress("finality does not resume", func() bool {
-		return slices.ContainsFunc(s.nodes, func(n *node) bool { return n.process != nil && o.checkStatus(n).FinalNumber > healedNumber })
+		return slices.ContainsFunc(s.nodes, func(n *node) bool { return n.process != nil && o.receipts.checkStatus(n).FinalNumber > healedNumber })
 	})
 	s.result.ResumeDelay = s.scheduler.Elapsed() - healingTime
 	isDirectProbeFinal := s.hasAdversary()
@@ -49,7 +49,7 @@ func (s *simulation) checkProgress() {
 	targetNumber := max(o.getFinalNumber(), healedNumber+protocol.ListDeadlineOffset)
 	s.requireProgress("a node does not catch up", func() bool {
 		return !slices.ContainsFunc(s.nodes, func(n *node) bool {
-			status := o.checkStatus(n)
+			status := o.receipts.checkStatus(n)
 			return (n.isProducer() || s.staysInPool(n.peer)) && (status.FinalNumber < targetNumber || !status.Ready)
 		})
 	})

@@ -14,8 +14,12 @@ var receiptCounters = map[protocol.Result]Counter{
 	protocol.ResultExecuted: counterExecutedReceipt, protocol.ResultFailed: counterFailedReceipt, protocol.ResultSkipped: counterSkippedReceipt,
 }
 
+// receiptChecker compares the nodes' answers with the observer's final chain.
+type receiptChecker struct{ observer *observer }
+
 // findFinalBlock returns the block of the final chain that n names, or nil after a violation.
-func (o *observer) findFinalBlock(n *node, number uint64, hash protocol.Hash) *block {
+func (c *receiptChecker) findFinalBlock(n *node, number uint64, hash protocol.Hash) *block {
+	o := c.observer
 	if number > o.getFinalNumber() || o.finalBlocks[number].hash != hash {
 		o.reportViolation(PromiseSingleChain, "%s reports block %s as number %d, which is not in the final chain", n.name, hash, number)
 		return nil
@@ -23,18 +27,19 @@ func (o *observer) findFinalBlock(n *node, number uint64, hash protocol.Hash) *b
 	return o.finalBlocks[number]
 }
 
-func (o *observer) findCertifiedBlock(n *node, certificate *protocol.Certificate) *block {
-	o.checkAnnouncedCertificate(n, certificate)
-	return o.findFinalBlock(n, certificate.Header.Number, certificate.Header.Hash())
+func (c *receiptChecker) findCertifiedBlock(n *node, certificate *protocol.Certificate) *block {
+	c.observer.checkAnnouncedCertificate(n, certificate)
+	return c.findFinalBlock(n, certificate.Header.Number, certificate.Header.Hash())
 }
 
 // checkStatus: a node's head is in the final chain, a process never lowers it, and only a lost list raises an alarm.
-func (o *observer) checkStatus(n *node) api.Status {
+func (c *receiptChecker) checkStatus(n *node) api.Status {
+	o := c.observer
 	status := n.process.GetStatus()
 	if status.FinalNumber > o.getFinalNumber() {
 		o.checkAnnouncedCertificate(n, n.process.records.GetLatestCertificate())
 	}
-	o.findFinalBlock(n, status.FinalNumber, status.FinalHash)
+	c.findFinalBlock(n, status.FinalNumber, status.FinalHash)
 	if status.FinalNumber < n.process.finalNumber {
 		o.reportViolation(PromiseSingleChain, "%s reverts from number %d to %d", n.name, n.process.finalNumber, status.FinalNumber)
 	}
@@ -48,13 +53,14 @@ func (o *observer) checkStatus(n *node) api.Status {
 }
 
 // checkReceipt: a result comes with a proof that verifies and matches the final chain. It returns that result, or 0.
-func (o *observer) checkReceipt(n *node, id protocol.Hash) protocol.Result {
+func (c *receiptChecker) checkReceipt(n *node, id protocol.Hash) protocol.Result {
+	o := c.observer
 	answer, err := n.process.GetTransaction(id)
 	isResult := answer.Status == api.StatusExecuted || answer.Status == api.StatusFailed || answer.Status == api.StatusSkipped
 	if err != nil || !isResult {
 		return 0
 	}
-	final := o.findCertifiedBlock(n, answer.Certificate)
+	final := c.findCertifiedBlock(n, answer.Certificate)
 	if final == nil {
 		return 0
 	}
@@ -78,7 +84,8 @@ func (o *observer) checkReceipt(n *node, id protocol.Hash) protocol.Result {
 
 // checkAccount: an account proof verifies and matches the naive ledger, and a producer marks one of an old block as stale.
 // It returns the answer, or nil if n gives none.
-func (o *observer) checkAccount(n *node, address protocol.Address) *service.Account {
+func (c *receiptChecker) checkAccount(n *node, address protocol.Address) *service.Account {
+	o := c.observer
 	answer, err := n.process.GetAccount(address)
 	if err != nil && !service.IsStale(err) {
 		return nil
@@ -87,7 +94,7 @@ func (o *observer) checkAccount(n *node, address protocol.Address) *service.Acco
 	if err == nil && n.isProducer() && age > o.chain.GetGenesisEpoch().BlockInterval()+3*time.Second {
 		o.reportViolation(PromiseReceipts, "%s serves number %d as current, although it is %s old", n.name, answer.Certificate.Header.Number, age)
 	}
-	final := o.findCertifiedBlock(n, answer.Certificate)
+	final := c.findCertifiedBlock(n, answer.Certificate)
 	if final == nil {
 		return nil
 	}
@@ -101,7 +108,8 @@ func (o *observer) checkAccount(n *node, address protocol.Address) *service.Acco
 }
 
 // checkServedList: the list that a host gives a wallet verifies and holds the wallet's transfer.
-func (o *observer) checkServedList(n *node, id protocol.Hash) {
+func (c *receiptChecker) checkServedList(n *node, id protocol.Hash) {
+	o := c.observer
 	served := n.process.stateMachine.(service.Checker).GetInclusionList(id)
 	if served == nil {
 		return

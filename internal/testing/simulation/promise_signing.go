@@ -37,18 +37,27 @@ type orderingPosition struct {
 	step  uint8
 }
 
+// signingChecker records what honest nodes sign, and reports each signature that contradicts an earlier one.
+type signingChecker struct {
+	observer        *observer
+	signedHeaders   map[signerHeight]*block
+	orderingRecords map[orderingPosition]protocol.Hash
+	participations  map[signerInstance]*participation
+}
+
 // checkSingleVote: an honest host signs one sealed header per height, in votes and void votes, across restarts.
-func (o *observer) checkSingleVote(host *node, b *block) {
+func (c *signingChecker) checkSingleVote(host *node, b *block) {
+	o := c.observer
 	height := b.getHeader().Height
 	key := signerHeight{host.peer, height}
-	earlier := o.signedHeaders[key]
+	earlier := c.signedHeaders[key]
 	switch {
 	case !b.isSealed:
 		o.reportViolation(PromiseQuorums, "%s signs header %s, which has no seal", host.name, b.hash)
 	case earlier != nil && earlier != b:
 		o.reportViolation(PromiseSingleVote, "%s signs headers %s and %s at height %d", host.name, earlier.hash, b.hash, height)
 	case earlier == nil:
-		o.signedHeaders[key] = b
+		c.signedHeaders[key] = b
 		for _, other := range o.sealedBlocks {
 			if other != b && other.getHeader().Height == height {
 				o.countIf(other.voters != 0, counterSplitVotes)
@@ -59,12 +68,13 @@ func (o *observer) checkSingleVote(host *node, b *block) {
 }
 
 // isCorrectProducer reports whether the producer must obey the ordering rules. One that lost its log may not.
-func (o *observer) isCorrectProducer(n *node) bool {
-	return n != nil && !o.IsProducerDishonest[n.peer] && !n.hasLostDisk && !n.hasOldDisk
+func (c *signingChecker) isCorrectProducer(n *node) bool {
+	return n != nil && !c.observer.IsProducerDishonest[n.peer] && !n.hasLostDisk && !n.hasOldDisk
 }
 
 // observeOrdering checks that a correct producer signs one value per round and step, across restarts.
-func (o *observer) observeOrdering(sender *node, batch *wire.Ordering) {
+func (c *signingChecker) observeOrdering(sender *node, batch *wire.Ordering) {
+	o := c.observer
 	producers := o.listProducerPositions(o.getInstanceEpoch(batch.GetInstanceID().Height))
 	for _, message := range batch.Messages {
 		if int(message.Signer) >= len(producers) {
@@ -77,44 +87,44 @@ func (o *observer) observeOrdering(sender *node, batch *wire.Ordering) {
 			b.firstPrevoteSigners |= 1 << signer
 		}
 		position := orderingPosition{signerInstance{signer, batch.GetInstanceID()}, message.Round, message.Step}
-		earlier, exists := o.orderingRecords[position]
+		earlier, exists := c.orderingRecords[position]
 		if sender != nil && sender.peer == position.signer && (!exists || earlier != message.HeaderHash) {
-			o.checkAbstention(sender, batch.GetInstanceID())
+			c.checkAbstention(sender, batch.GetInstanceID())
 			if b := o.blocks[message.HeaderHash]; b != nil && ordering.Step(message.Step) == ordering.Prevote && message.Round == 0 {
 				o.checkPrevotedAnnouncement(sender, b)
 			}
 		}
 		if !exists {
-			o.orderingRecords[position] = message.HeaderHash
+			c.orderingRecords[position] = message.HeaderHash
 		} else if earlier != message.HeaderHash {
 			o.count(counterOrderingEquivocation)
-			if o.isCorrectProducer(sender) && sender.peer == position.signer {
+			if c.isCorrectProducer(sender) && sender.peer == position.signer {
 				o.reportViolation(PromiseSingleSeal, "%s signs %s and %s at %+v", sender.name, earlier, message.HeaderHash, position)
 			}
 		}
 	}
 }
 
-func (o *observer) getParticipation(producer *node, instanceID protocol.InstanceID) *participation {
+func (c *signingChecker) getParticipation(producer *node, instanceID protocol.InstanceID) *participation {
 	key := signerInstance{producer.peer, instanceID}
-	if o.participations[key] == nil {
-		o.participations[key] = &participation{diskGeneration: producer.diskGeneration}
+	if c.participations[key] == nil {
+		c.participations[key] = &participation{diskGeneration: producer.diskGeneration}
 	}
-	return o.participations[key]
+	return c.participations[key]
 }
 
 // checkAbstention: a producer that lost its log signs again in an instance only after a seal query for it.
-func (o *observer) checkAbstention(signer *node, instanceID protocol.InstanceID) {
+func (c *signingChecker) checkAbstention(signer *node, instanceID protocol.InstanceID) {
 	signer.process.orderingHeight = max(signer.process.orderingHeight, instanceID.Height)
-	if earlier := o.getParticipation(signer, instanceID); earlier.diskGeneration != signer.diskGeneration && !earlier.hasQueried && o.HasCorrectQuorum && !signer.hasOldDisk {
-		o.reportViolation(PromiseSingleSeal, "%s lost its log, and signs again at height %d without a seal query", signer.name, instanceID.Height)
+	if earlier := c.getParticipation(signer, instanceID); earlier.diskGeneration != signer.diskGeneration && !earlier.hasQueried && c.observer.HasCorrectQuorum && !signer.hasOldDisk {
+		c.observer.reportViolation(PromiseSingleSeal, "%s lost its log, and signs again at height %d without a seal query", signer.name, instanceID.Height)
 	}
 }
 
 // isDecided reports whether signer can have a precommit quorum of b. Its own vote may be only in its log.
-func (o *observer) isDecided(signer *node, b *block) (isDecided bool) {
+func (c *signingChecker) isDecided(signer *node, b *block) (isDecided bool) {
 	for round, signers := range b.precommitSigners {
-		if bits.OnesCount64(signers|1<<signer.peer) >= o.getEpoch(b).ProducerQuorum() {
+		if bits.OnesCount64(signers|1<<signer.peer) >= c.observer.getEpoch(b).ProducerQuorum() {
 			isDecided, b.isFromLaterRound = true, b.isFromLaterRound || round > 0
 		}
 	}
@@ -122,15 +132,16 @@ func (o *observer) isDecided(signer *node, b *block) (isDecided bool) {
 }
 
 // checkShareQuorum checks that a share is computed only after a decision or a prevote quorum of round 0.
-func (o *observer) checkShareQuorum(signer *node, b *block) {
-	if !o.isDecided(signer, b) && bits.OnesCount64(b.firstPrevoteSigners|1<<signer.peer) < o.getEpoch(b).ProducerQuorum() {
+func (c *signingChecker) checkShareQuorum(signer *node, b *block) {
+	o := c.observer
+	if !c.isDecided(signer, b) && bits.OnesCount64(b.firstPrevoteSigners|1<<signer.peer) < o.getEpoch(b).ProducerQuorum() {
 		o.reportViolation(PromiseSingleSeal, "%s signs a seal share of %s at height %d before a quorum precommitted it, or prevoted it in round 0", signer.name, b.hash, b.getHeader().Height)
 	}
 	o.countIf(b.isFromLaterRound, counterLaterRound)
 }
 
 // hasLoggedLock reports whether the producer's log holds its precommit of b in round 0, or a precommit quorum of b.
-func (o *observer) hasLoggedLock(producer *node, b *block) bool {
+func (c *signingChecker) hasLoggedLock(producer *node, b *block) bool {
 	_, records, err := storage.OpenLog(producer.disk.files.Clone(), agreement.LogFileName)
 	return err == nil && slices.ContainsFunc(records, func(encoded []byte) bool {
 		var record wire.Ordering
@@ -141,22 +152,23 @@ func (o *observer) hasLoggedLock(producer *node, b *block) bool {
 		precommits := slices.DeleteFunc(record.Messages, func(message wire.OrderingMessage) bool {
 			return ordering.Step(message.Step) != ordering.Precommit || message.HeaderHash != b.hash
 		})
-		return len(precommits) >= o.getEpoch(b).ProducerQuorum() || len(precommits) == 1 && precommits[0].Round == 0
+		return len(precommits) >= c.observer.getEpoch(b).ProducerQuorum() || len(precommits) == 1 && precommits[0].Round == 0
 	})
 }
 
 // observeSealShare checks that a share leaves an honest producer only after the record that justifies it, and counts it.
-func (o *observer) observeSealShare(signer *node, b *block) {
-	if b.shareSigners>>signer.peer&1 == 0 && !o.hasLoggedLock(signer, b) {
+func (c *signingChecker) observeSealShare(signer *node, b *block) {
+	o := c.observer
+	if b.shareSigners>>signer.peer&1 == 0 && !c.hasLoggedLock(signer, b) {
 		o.reportViolation(PromiseSingleSeal, "%s sends a seal share of %s at height %d before it logged the precommit or the decision", signer.name, b.hash, b.getHeader().Height)
 	}
-	if !o.isDecided(signer, b) && o.isCorrectProducer(signer) {
+	if !c.isDecided(signer, b) && c.isCorrectProducer(signer) {
 		// The share counts as the signer's precommit of round 0, so an earlier or a later one must agree.
 		position := orderingPosition{signerInstance: signerInstance{signer.peer, o.chain.GetInstanceID(b.getHeader())}, step: uint8(ordering.Precommit)}
-		if earlier, exists := o.orderingRecords[position]; exists && earlier != b.hash {
+		if earlier, exists := c.orderingRecords[position]; exists && earlier != b.hash {
 			o.reportViolation(PromiseSingleSeal, "%s sends a seal share of %s after it precommitted %s in round 0", signer.name, b.hash, earlier)
 		}
-		o.orderingRecords[position] = b.hash
+		c.orderingRecords[position] = b.hash
 	}
 	b.shareSigners |= 1 << signer.peer
 	for _, producer := range o.listProducerPositions(o.getEpoch(b)) {
@@ -165,12 +177,13 @@ func (o *observer) observeSealShare(signer *node, b *block) {
 		}
 	}
 	if bits.OnesCount64(b.shareSigners) >= o.getEpoch(b).ProducerQuorum() {
-		o.markSealed(b)
+		c.markSealed(b)
 	}
 }
 
 // markSealed checks that an instance has one seal while at most a third of producers is faulty.
-func (o *observer) markSealed(b *block) {
+func (c *signingChecker) markSealed(b *block) {
+	o := c.observer
 	if b.isSealed {
 		return
 	}

@@ -80,7 +80,7 @@ func (s *simulation) injectDiskLossBetweenHeights() {
 	if s.runUntil(s.FaultDuration, func() bool {
 		return s.observer.getHead().getHeader().TransactionCount > 0 && !slices.ContainsFunc(s.nodes, isBusy)
 	}) {
-		s.injectTotalDiskLoss()
+		s.faults.injectTotalDiskLoss()
 	}
 }
 
@@ -121,5 +121,5 @@ func (a *adversary) sealInvalidAndValidSiblings(target *position) {
 	invalid.audience, invalid.revealTime = a.drawPeerSet(0.5), a.scheduler.Elapsed()+2*scriptBlockInterval
 	a.scheduler.After(validBlockDelay, func() { a.sealChild(target, nil) })
 	allPeers := a.drawPeerSet(1)
-	a.linkRules = append(a.linkRules, &linkRule{senders: allPeers, receivers: allPeers, lossRate: 1, messageType: reflect.TypeFor[*wire.GossipRecord]()})
+	a.faults.linkRules = append(a.faults.linkRules, &linkRule{senders: allPeers, receivers: allPeers, lossRate: 1, messageType: reflect.TypeFor[*wire.GossipRecord]()})
 }

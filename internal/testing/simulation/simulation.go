@@ -105,10 +105,8 @@ type simulation struct {
 	hasTrueAlarm bool
 
 	// nodes holds the nodes that run production code and are honest about their keys and disks.
-	nodes     []*node
-	linkRules []*linkRule
-	// crashTrigger, if not nil, sees each message that one of nodes sends.
-	crashTrigger func(sender *node, message any)
+	nodes  []*node
+	faults faultInjector
 
 	observer *observer
 	workload *workload
@@ -152,6 +150,7 @@ type Options struct {
 // Run simulates seed.
 func Run(seed uint64, options Options) (result Result) {
 	s := &simulation{scheduler: looptest.NewScheduler(seed), trace: options.Trace, script: options.script, result: Result{Coverage: Coverage{}}}
+	s.faults.simulation = s
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.reportViolation(PromiseNoProcessFault, "panic: %v\n%s", cause, debug.Stack())
@@ -167,7 +166,7 @@ func Run(seed uint64, options Options) (result Result) {
 	}
 	s.runUntil(s.FaultDuration, func() bool { return s.observer.getFinalNumber() >= s.MaxFaultPhaseBlocks })
 	if !s.hasEnded() {
-		s.heal()
+		s.faults.heal()
 		s.checkProgress()
 	}
 	if !s.hasEnded() {
@@ -229,7 +228,7 @@ func (s *simulation) start(seed uint64, options Options) {
 		s.stakeAttacks = &stakeAttacks{simulation: s, omitsDeposits: options.omitsDeposits}
 	}
 	s.workload = startWorkload(s)
-	s.scheduleFault()
+	s.faults.scheduleFault()
 	s.schedulePipelineFaults()
 	s.result.Coverage["mode_"+Counter(s.Mode)]++
 	s.countIf(s.ProducerCount == 8 && !s.hasAdversary(), counterEightProducers)

@@ -39,10 +39,10 @@ func (s *simulation) injectWithheldAnswers() {
 		}
 	}
 	for _, messageType := range []reflect.Type{reflect.TypeFor[*wire.RecoveryAnswer](), reflect.TypeFor[*wire.SurveyAnswer]()} {
-		s.linkRules = append(s.linkRules, &linkRule{senders: isSilent, receivers: s.drawPeerSet(1), lossRate: 1, messageType: messageType})
+		s.faults.linkRules = append(s.faults.linkRules, &linkRule{senders: isSilent, receivers: s.drawPeerSet(1), lossRate: 1, messageType: messageType})
 	}
 	wiped.hasLostDisk = true
-	s.replaceDisk(wiped, newEmptyDisk(), counterEmptyDisk)
+	s.faults.replaceDisk(wiped, newEmptyDisk(), counterEmptyDisk)
 }
 
 // checkConfirmationWithoutRecord: a host without a signing record confirms no list of a slot that was final at its start,

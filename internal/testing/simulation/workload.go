@@ -109,7 +109,7 @@ func (w *workload) submit(n *node, transfer protocol.Transfer) {
 	case service.Checker:
 		var funds *service.Account
 		if source := w.chooseNode(true); source != nil && w.drawChance(0.3) {
-			funds = w.observer.checkAccount(source, transfer.Sender.Address())
+			funds = w.observer.receipts.checkAccount(source, transfer.Sender.Address())
 		}
 		_, err = target.SubmitForInclusion(&transfer, funds, "wallet")
 	}
@@ -124,8 +124,8 @@ func (w *workload) submit(n *node, transfer protocol.Transfer) {
 func (w *workload) readNodes() {
 	n := choose(w.random, w.nodes...)
 	if n.isResponsive() {
-		w.observer.checkStatus(n)
-		w.observer.checkAccount(n, getAddress(w.random.IntN(workloadAccountCount)))
+		w.observer.receipts.checkStatus(n)
+		w.observer.receipts.checkAccount(n, getAddress(w.random.IntN(workloadAccountCount)))
 	}
 	if len(w.submissions) == 0 {
 		return
@@ -133,9 +133,9 @@ func (w *workload) readNodes() {
 	submitted := choose(w.random, w.submissions...)
 	for _, source := range []*node{n, submitted.node} {
 		if source.isResponsive() {
-			w.observer.checkReceipt(source, submitted.id)
+			w.observer.receipts.checkReceipt(source, submitted.id)
 			if !source.isProducer() {
-				w.observer.checkServedList(source, submitted.id)
+				w.observer.receipts.checkServedList(source, submitted.id)
 			}
 		}
 	}
@@ -156,7 +156,7 @@ func (w *workload) startProbe(account int, isProducer bool, isFinal *bool) {
 		if !slices.Contains(w.submissions, submission{target, id}) {
 			w.submit(target, transfer)
 		} else if !*isFinal {
-			*isFinal = w.observer.checkReceipt(target, id) == protocol.ResultExecuted
+			*isFinal = w.observer.receipts.checkReceipt(target, id) == protocol.ResultExecuted
 			if !*isFinal && mayRepeat {
 				availability := w.getReceiptAvailability(target, id)
 				mayRepeat = availability == receiptPending
