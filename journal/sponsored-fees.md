@@ -85,7 +85,16 @@ Verifiers accept the longer leaf under any version's root. Before version 3, onl
 
 **Failed incoming transfers are not counted.** Anyone could then change any account's leaf, and so stop a program that stores only a checkpoint's balance and nonce. It also would not cover a new address without creating it.
 
-A rerun of that replay with `min_fee` 0, blocks of 100 ms and three wipes of all gateways had no wrong one among 934 statements and updates.
+**The replay again,** with `min_fee` 0, blocks of 100 ms and 3 to 10 wipes of all gateways in each run. Before, 1 of 1,590 statements and updates lacked sponsored fees. After, none of 7,019 in five runs did.
+One update of a recipient lacked an entry that moved no money. Its record was not kept. That account receives failed transfers, whose omission is a known issue.
+
+**Cost.** `BenchmarkExecute`, 50,000 transfers without a sponsor among 1 million accounts, on a busy 32-core machine. Payloads have the same size. Working copies of a leaf are 8 bytes larger, and copying them in place gained nothing measurable.
+
+| Median and range in ms | Before | After |
+|---|---|---|
+| 4 threads, 13 alternating runs | 86 (82 to 102) | 91 (86 to 96) |
+| 1 thread, 8 simultaneous runs under a higher load | 264 (245 to 282) | 262 (251 to 280) |
+
 The simulation's ledger has the rule, with a mutation for the count and one for the exception. The model has no accounts.
 
 ## The cost of a sponsor
