@@ -33,7 +33,25 @@ A host that connects gets the running query alone. The answers are sorted only o
 `TestClockQueriesAfterALongHaltAreSpread`, with 1,000 simulated hosts: a producer's peak of clock answers in 500 ms fell from 2,425 to 690, and two blocks took 2.3 s in place of 1.3.
 [Where the time goes](where-the-time-goes.md#20000-separate-hosts) has the real processes.
 
-## A second fault of that run
+## Survey results without end
+
+The next start, with those limits, made two blocks final and then stalled for the remaining 40 s. Each producer received or sent 100 to 270 MB in 3.5 s, nearly all of it survey results of 9 KB, and again lost the others' heartbeats.
+
+A host that trusts its record keeps requesting surveys until **every** host has answered, or several blocks are final. With 20,000 hosts some answer is always missing. So every host requested a round of three coordinators every 4 s,
+and got up to three results from each, on two to four paths. That stalled the chain, and only new blocks would have ended it. The simulation had every host answer.
+
+| Option | Judgement |
+|---|---|
+| Stop at a quorum, or back off | A late answer may name a list that the old disks lack, or a second header. That defence would be weaker |
+| Keep results off the producers' paths | A coordinator is still a producer or one core, with 20,000 results to sign and send |
+| **A requester with a quorum names the headers and lists that it knows, and gets only groups that name another** | Chosen, for rounds of over 256 requesters. Smaller rounds send everything, which ends the requests |
+
+**Safety.** No signing rule changes, and a coordinator could always omit groups. The defence is also kept: a trusting host uses a further answer for its headers, for its lists, and for the stake in `MaySign`.
+It claims a quorum only if that stake already suffices for every header that does not conflict with its own table, and the filter passes every other header and list.
+
+With 300 simulated hosts, one of them down, the producers forwarded 1,340 results in 3 s before, and none now. The sort of the clock answers still took 30% of a producer's loop in that run, so its result now stands for 25 µs per host.
+
+## A second fault of the first run
 
 `genesis test` pins one host, so all 19,000 leaves were to connect to one process. It was not listening, and by the budget of `descriptors.go` it had refused to start under a limit of 20,000 open files. In the run with 4,000 hosts, that one core had served every leaf's repeated list requests.
 The layouts now pin a host for every 500 leaves.

@@ -34,6 +34,7 @@ type fixture struct {
 	// headerSender is from the latest HandleSealedBlock, coordinator from the latest SurveyRequest, and listSources from the latest ListRequest.
 	headerSender, coordinator wire.Peer
 	listSources               []wire.Peer
+	request                   *wire.SurveyRequest
 }
 
 func (f *fixture) GetHead() *protocol.Certificate {
@@ -51,7 +52,7 @@ func (f *fixture) Send(message wire.Message, peers ...wire.Peer) {
 	case *wire.RecoveryQuery:
 		f.nonce = message.Nonce
 	case *wire.SurveyRequest:
-		f.coordinator = peers[0]
+		f.coordinator, f.request = peers[0], message
 	case *wire.ListRequest:
 		f.listSources = peers
 	}

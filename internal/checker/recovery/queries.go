@@ -75,6 +75,33 @@ func (g *Guard) needsSurvey() bool {
 	return stake+g.epoch.GetStake(g.Self) < int(g.epoch.CheckerCount)
 }
 
+// buildSurveyRequest claims a quorum only if no further answer is needed for MaySign, whatever the header.
+func (g *Guard) buildSurveyRequest() *wire.SurveyRequest {
+	request := &wire.SurveyRequest{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight()}
+	if g.phase != phaseTrusting || g.needsNewPool {
+		return request
+	}
+	var known []protocol.Hash
+	for _, sealed := range g.Headers.ListSealedHeaders() {
+		known = append(known, sealed.Header.Hash())
+	}
+	stake, _ := g.tallyAnswers(func(answer *wire.RecoveryAnswer) bool {
+		return !slices.ContainsFunc(answer.Headers, func(sealed protocol.SealedHeader) bool {
+			return sealed.Header.Height > request.DecidedHeight && !slices.Contains(known, sealed.Header.Hash())
+		})
+	})
+	if stake+g.epoch.GetStake(g.Self) < g.epoch.PoolQuorum() {
+		return request
+	}
+	for _, list := range g.Lists.GetLists() {
+		if g.enforcedLists[list.Hash] || g.isListOpen(list.Proposal.Slot) && g.Lists.GetResolvedNumber(list.Hash) != 0 {
+			known = append(known, list.Hash)
+		}
+	}
+	request.HasQuorum, request.Known = true, known[:min(len(known), wire.MaxSurveyKnownCount)]
+	return request
+}
+
 // HandleQuery answers a direct query.
 func (g *Guard) HandleQuery(sender wire.Peer, query *wire.RecoveryQuery) {
 	var limits []wire.HostLimit

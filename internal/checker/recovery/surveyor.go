@@ -73,11 +73,12 @@ func (s *Surveyor) Tick() {
 	if g.Loop.Elapsed() < s.connectDeadline && !slices.ContainsFunc(g.Producers, g.Network.IsConnected) {
 		return
 	}
+	request := g.buildSurveyRequest()
 	for tier := range min(1+s.requestCount/requestsPerTier, survey.TierCount) {
 		// A request that misses its second waits for that coordinator's next one. Later tiers can be larger, so they get it earlier.
 		if coordinators := s.schedule.ListCoordinators(unixSecond + 1 + uint64(tier)); tier < len(coordinators) {
 			s.resultCredits[coordinators[tier]] += survey.MaxResultCount
-			g.SendOrDeliver(&wire.SurveyRequest{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight()}, coordinators[tier])
+			g.SendOrDeliver(request, coordinators[tier])
 		}
 	}
 	s.lastRequestUnixSecond = unixSecond

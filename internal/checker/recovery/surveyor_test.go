@@ -153,3 +153,20 @@ func TestResultThatIsVerifiedAcrossAChangeOfThePoolDoesNotCount(t *testing.T) {
 		}
 	}
 }
+
+// The fixture's table never has a header, so answers that name one cannot show that the host may sign another.
+func TestSurveyRequestClaimsAQuorumOnlyOfAnswersWithoutUnknownHeaders(t *testing.T) {
+	f := newSurveyFixture(t)
+	for _, step := range []struct {
+		hosts     []wire.Peer
+		headers   []protocol.SealedHeader
+		hasQuorum bool
+	}{{f.hosts[:5], nil, false}, {f.hosts[5:6], []protocol.SealedHeader{{Header: protocol.Header{Height: 6}}}, false}, {f.hosts[6:7], nil, true}} {
+		f.receiveAnswers(step.hosts, step.headers...)
+		f.scheduler.RunFor(time.Second)
+		f.request = nil
+		if f.surveyor.Tick(); f.request == nil || f.request.HasQuorum != step.hasQuorum {
+			t.Fatalf("after the answers of %v the request is %+v, expected HasQuorum=%t", step.hosts, f.request, step.hasQuorum)
+		}
+	}
+}

@@ -281,13 +281,17 @@ func (c *Coordinator) recordNamedLists(lists []wire.ListReference, signer wire.P
 }
 
 func (c *Coordinator) sendResults(r *round, groups []wire.SurveyGroup) {
+	filter := newGroupFilter(groups, r.query.SharedLists, len(r.requesters))
 	for index, requester := range r.requesters {
-		result := &wire.SurveyResult{
-			Nonce: r.requests[requester].Nonce, NonceIndex: uint32(index), NonceCount: uint32(len(r.requesters)), Path: r.tree.Path(index),
-			PoolNumber: r.epoch.PoolNumber, SharedLists: r.query.SharedLists, Groups: groups,
+		request := r.requests[requester]
+		if selected := filter.selectGroups(request); len(selected) > 0 {
+			result := &wire.SurveyResult{
+				Nonce: request.Nonce, NonceIndex: uint32(index), NonceCount: uint32(len(r.requesters)), Path: r.tree.Path(index),
+				PoolNumber: r.epoch.PoolNumber, SharedLists: r.query.SharedLists, Groups: selected,
+			}
+			result.Final, result.Void = GetCertificatesAbove(c.Finality, request.DecidedHeight)
+			c.SendOrDeliver(result, requester)
 		}
-		result.Final, result.Void = GetCertificatesAbove(c.Finality, r.requests[requester].DecidedHeight)
-		c.SendOrDeliver(result, requester)
 		if !c.isStallRecent() && r.epoch.PoolNumber == c.poolNumber && r.recoveredStake >= r.epoch.PoolQuorum() {
 			c.backoffs.recordRound(requester, c.Loop.Elapsed())
 		}

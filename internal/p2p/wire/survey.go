@@ -2,8 +2,12 @@ package wire
 
 import "github.com/sitarapay/bucketchain/protocol"
 
-// MaxSurveyGroupCount is the most groups in one SurveyResult.
-const MaxSurveyGroupCount = 16
+const (
+	// MaxSurveyGroupCount is the most groups in one SurveyResult.
+	MaxSurveyGroupCount = 16
+	// MaxSurveyKnownCount keeps SurveyRequest.Known within the size of its message.
+	MaxSurveyKnownCount = 64
+)
 
 // The codes 100 to 109 belong to this file.
 func init() {
@@ -14,7 +18,15 @@ func init() {
 }
 
 // SurveyRequest asks a coordinator to include the sender's nonce in its next round.
-type SurveyRequest RecoveryQuery
+type SurveyRequest struct {
+	Nonce uint64
+	// DecidedHeight is the highest height that the sender knows to be final or void.
+	DecidedHeight uint64
+	// HasQuorum is set if the sender has the answers that let it sign. It then needs only those that name an open
+	// header or a list whose hash is not in Known.
+	HasQuorum bool
+	Known     []protocol.Hash
+}
 
 // SurveyQuery goes from a coordinator to every host, and starts a round.
 type SurveyQuery struct {

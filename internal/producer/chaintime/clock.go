@@ -27,6 +27,8 @@ const (
 	maxAnswerAge = 10 * time.Second
 	// sweepRoundCount rounds reach every leaf, well within maxAnswerAge, unless each would have under minRoundLeafCount.
 	sweepRoundCount, minRoundLeafCount = 14, 256
+	// sortDelayPerHost is about 30 times the cost of sorting one answer, which bounds the sorts' share of the loop.
+	sortDelayPerHost = 25 * time.Microsecond
 	// stepDelay is how long a forward step of the own clock must last before hosts may confirm it, because they may
 	// share its time source.
 	stepDelay   = 30 * time.Second
@@ -57,6 +59,9 @@ type Clock struct {
 	queries               *pool.Collection
 	neededMS, toleranceMS int64
 	nextLog               time.Duration
+	// quorumAnswer, unless it is nil, stands for the answers until Loop.Elapsed reaches nextSort.
+	quorumAnswer *reading
+	nextSort     time.Duration
 }
 
 // New returns the clock of a producer whose latest final header is head.
@@ -93,6 +98,7 @@ func (c *Clock) ObserveFinal(head *protocol.Header) {
 // startQueries forgets the answers of any earlier epoch.
 func (c *Clock) startQueries(epoch *membership.Epoch) {
 	c.epoch, c.toleranceMS, c.answers = epoch, max(epoch.MaxClockDrift()/2, minTolerance).Milliseconds(), pool.NewAnswers[reading](epoch)
+	c.quorumAnswer = nil
 	c.queries = c.CollectQuorum(pool.Query{
 		Epoch: epoch, BuildRequest: func() wire.Message { return &wire.ClockQuery{} }, Backoff: pool.Backoff{Initial: queryInterval, Max: queryInterval},
 		MaxLeafCount: max(len(epoch.Hosts)/sweepRoundCount, minRoundLeafCount),
@@ -121,14 +127,16 @@ func (c *Clock) getQuorumTime() (unixMS int64, exists bool) {
 	if c.isStepRecent() {
 		return 0, false
 	}
-	elapsed := c.Loop.Elapsed()
-	answer := c.answers.FindQuorumAnswer(func(answer *reading) bool { return answer.isCurrent(elapsed) }, func(a, b *reading) int {
-		return cmp.Compare(b.unixMS-b.elapsed.Milliseconds(), a.unixMS-a.elapsed.Milliseconds())
-	})
-	if answer == nil {
+	if elapsed := c.Loop.Elapsed(); c.quorumAnswer == nil || elapsed >= c.nextSort {
+		c.nextSort = elapsed + time.Duration(len(c.epoch.Hosts))*sortDelayPerHost
+		c.quorumAnswer = c.answers.FindQuorumAnswer(func(answer *reading) bool { return answer.isCurrent(elapsed) }, func(a, b *reading) int {
+			return cmp.Compare(b.unixMS-b.elapsed.Milliseconds(), a.unixMS-a.elapsed.Milliseconds())
+		})
+	}
+	if c.quorumAnswer == nil {
 		return 0, false
 	}
-	return c.extrapolateTime(*answer), true
+	return c.extrapolateTime(*c.quorumAnswer), true
 }
 
 func (c *Clock) isStepRecent() bool {

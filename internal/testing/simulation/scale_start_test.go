@@ -4,6 +4,8 @@ import (
 	"flag"
 	"testing"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
 var (
@@ -45,4 +47,32 @@ func TestSlowLeavesRestartWithLittleWork(t *testing.T) {
 	r.waitForBlock(30*time.Second, "from the last start to a final block")
 	count := len(r.finalityTimes)
 	r.waitUntil(60*time.Second, "the next 8 blocks", func() bool { return len(r.finalityTimes) >= count+8 })
+}
+
+// One leaf stays down after every node has restarted, so no host ever has every answer. Three producers are down too, so finality stalls.
+func TestRestartedHostsGetNoSurveyResultsOnceTheyHaveAQuorum(t *testing.T) {
+	const hostCount = 300
+	t.Parallel()
+	r := &scaleRun{scaleNetwork: newScaleNetwork(hostCount, hostsWhole), T: t}
+	r.waitForBlock(30*time.Second, "from the last first start to a final block")
+	for peer := range wire.Peer(len(r.processes)) {
+		r.killNode(peer)
+	}
+	r.producers = nil
+	for peer := wire.Peer(3); int(peer) < len(r.processes)-1; peer++ {
+		r.startNode(peer)
+		r.connectNode(peer)
+	}
+	r.scheduler.RunFor(8 * time.Second)
+	r.producerMessageCounts = map[string]int{}
+	r.scheduler.RunFor(3 * time.Second)
+	if requestCount, resultCount := r.producerMessageCounts["*wire.SurveyRequest"], r.producerMessageCounts["*wire.SurveyResult"]; requestCount == 0 || resultCount > 0 {
+		t.Errorf("the producers got %d survey requests and %d results to forward, expected some requests and no result", requestCount, resultCount)
+	}
+	t.Log("messages to all producers:", r.producerMessageCounts)
+	for peer := range wire.Peer(3) {
+		r.startNode(peer)
+		r.connectNode(peer)
+	}
+	r.waitForBlock(30*time.Second, "from the producers' start to a final block")
 }
