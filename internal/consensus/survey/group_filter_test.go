@@ -29,9 +29,9 @@ func TestLargeRoundSendsARequesterWithAQuorumOnlyUnknownHeadersAndLists(t *testi
 		{"all known", wire.SurveyRequest{HasQuorum: true, Known: []protocol.Hash{header.Hash(), list.Hash}}, nil, 1000, "[]"},
 		{"an unknown shared list", wire.SurveyRequest{HasQuorum: true, Known: []protocol.Hash{header.Hash(), list.Hash}}, []wire.ListReference{sharedList}, 1000, "[0 1 2]"},
 	} {
-		var indexes []byte
+		var indexes []int
 		for _, group := range newGroupFilter(groups, c.sharedLists, c.requesterCount).selectGroups(&c.request) {
-			indexes = append(indexes, group.Hosts[0])
+			indexes = append(indexes, int(group.Hosts[0]))
 		}
 		if actual := fmt.Sprint(indexes); actual != c.expected {
 			t.Errorf("%s: the groups are %s, expected %s", c.name, actual, c.expected)
