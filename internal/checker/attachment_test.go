@@ -137,6 +137,35 @@ func TestLeavesFallBackFromAFaultyActiveHostAndThenLeaveIt(t *testing.T) {
 	}
 }
 
+// Direct votes of every leaf would make this block late too, and so its child.
+func TestWaitForTheParentCertificateStartsNoFallback(t *testing.T) {
+	n := startAttachedNetwork(t, nil)
+	lateHeight := n.producers[0].records.GetLatestCertificate().Header.Height + 1
+	n.edit = func(entry envelope) bool {
+		switch vote := byzantine.DecodePayload(entry.message).(type) {
+		case *wire.Vote:
+			return vote.Height != lateHeight || !positions.IsProducer(n.Chain, entry.receiver)
+		case *wire.AggregateVote:
+			return vote.Height != lateHeight
+		}
+		return true
+	}
+	n.scheduler.RunFor(4 * time.Second)
+	n.edit = nil
+	n.waitForBlocks(2, 2*time.Second)
+	var childHash protocol.Hash
+	for _, entry := range n.sent {
+		if vote, isVote := byzantine.DecodePayload(entry.message).(*wire.Vote); isVote && vote.Height == lateHeight+1 {
+			if childHash = vote.Vote.HeaderHash; n.overlay.IsLeaf(entry.sender) && positions.IsProducer(n.Chain, entry.receiver) {
+				t.Fatalf("leaf %d sent its vote on the child to producer %d", entry.sender, entry.receiver)
+			}
+		}
+	}
+	if count := countPayloads(n.network, func(request *wire.MissingVote) bool { return request.HeaderHash == childHash }); count > 0 || childHash == (protocol.Hash{}) {
+		t.Fatalf("the producers sent %d fallback requests for the child %s", count, childHash)
+	}
+}
+
 // No producer pushes a bucket to an assigned leaf, so a wait for one would only delay votes and fraud proofs.
 func TestLeafPullsAtOnceAfterAFallbackRequest(t *testing.T) {
 	for name, isForwarded := range map[string]func(wire.Message) bool{

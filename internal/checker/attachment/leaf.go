@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A leaf stops relying on its active host for a block after minBlockTimeout plus twice the wait for its latest bucket, at most maxBlockTimeout.
+	// A leaf waits for its active host's bucket for minBlockTimeout plus twice the wait for the latest one, at most maxBlockTimeout.
 	minBlockTimeout = time.Second
 	maxBlockTimeout = 5 * time.Second
 	// aggregationAllowance is the time that a vote may take through an honest active host.
@@ -112,10 +112,27 @@ func (l *leaf) openBlock(block *blocks.Block) {
 	record.block, record.openTime = block, l.Loop.Elapsed()
 	l.applyDirectRequests(record)
 	l.Loop.After(min(minBlockTimeout+2*l.bucketLatency, maxBlockTimeout), func() {
-		if l.expireRecord(record); !record.hasBucket {
+		if record.hasBucket {
+			l.expireAfterVote(record)
+		} else {
+			l.expireRecord(record)
 			l.reportMiss(record)
 		}
 	})
+}
+
+// expireAfterVote keeps the record of an open block until its vote has had Overlay.GetMaxRetryDelay. A vote can wait
+// long for the parent's certificate, and direct votes of every leaf would delay that further (journal/list-cost.md).
+func (l *leaf) expireAfterVote(record *blockRecord) {
+	delay := l.Overlay.GetMaxRetryDelay()
+	if record.voteTime != 0 {
+		delay -= l.Loop.Elapsed() - record.voteTime
+	}
+	if delay <= 0 || record.block == nil || record.block.IsClosed || l.IsDecided(record.block.GetHeight()) {
+		l.expireRecord(record)
+	} else {
+		l.Loop.After(min(delay, minBlockTimeout), func() { l.expireAfterVote(record) })
+	}
 }
 
 func (l *leaf) expireRecord(record *blockRecord) {

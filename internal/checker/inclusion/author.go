@@ -177,7 +177,7 @@ func (a *author) proposeDraft(draft *draft) {
 	// A transfer whose deadline has passed may be listed again, because it may have been skipped.
 	draft.removeCandidates(func(id protocol.Hash) bool { return a.listed[id] != nil && a.listed[id].Deadline() > a.finalNumber })
 	candidates := draft.candidates
-	if draft.spacing = 0; len(candidates) == 0 || draft.slot < a.getFirstOpenSlot() {
+	if draft.spacing = 0; len(candidates) == 0 || draft.slot < a.getFirstOpenSlot() || !a.pacer.isTurnNeeded(candidates) {
 		return
 	}
 	draft.isProposed, draft.candidates, draft.byID = true, nil, nil

@@ -11,9 +11,6 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// requestBackoff adds the time of a request and an answer for each mesh host.
-var requestBackoff = pool.Backoff{Initial: 250 * time.Millisecond, Max: time.Second, PerHost: 400 * time.Microsecond}
-
 const (
 	// The time until hosts have verified a certified list is taken as half of that of its acknowledgements, within these bounds.
 	minSpreadDelay = 25 * time.Millisecond
@@ -37,7 +34,9 @@ type collection struct {
 	// confirmations is keyed by anchor. anchor is that of the latest request.
 	confirmations map[uint64]*pool.Signatures
 	anchor        uint64
-	isClosed      bool
+	// isAnchorRepeated is set if the latest request has kept the anchor of the previous one.
+	isAnchorRepeated bool
+	isClosed         bool
 }
 
 func startCollection(s *shared, verifier *aggregator.Verifier, proposal protocol.ListProposal, isForwarder func(wire.Peer) bool) *collection {
@@ -50,21 +49,26 @@ func startCollection(s *shared, verifier *aggregator.Verifier, proposal protocol
 		c.announceCertified(quorum, s.Loop.Elapsed()-startTime)
 	})
 	c.requests = s.CollectSignatures(pool.SignatureQuery{
-		Epoch: c.epoch, GetTally: func() *pool.Signatures { return c.acknowledgements }, Backoff: requestBackoff,
+		Epoch: c.epoch, GetTally: func() *pool.Signatures { return c.acknowledgements }, Backoff: c.getBackoff(),
 		BuildRequest: func(route wire.SumRoute) wire.Message { return &wire.ListProposal{Proposal: c.proposal, Route: route} },
 	})
 	c.advance()
 	return c
 }
 
+// getBackoff allows for a broadcast and its answers, and adds the time of a request and an answer for each mesh host.
+func (c *collection) getBackoff() pool.Backoff {
+	return pool.Backoff{Initial: 250 * time.Millisecond, Max: time.Second, PerHost: 400 * time.Microsecond, Min: 2 * c.getStepTime()}
+}
+
 // advance sends the next request if it is due.
 func (c *collection) advance() {
 	switch slot, now := c.proposal.Slot, c.Loop.Elapsed(); {
-	case c.isClosed || !c.requests.IsDue(now):
+	case c.isClosed:
 	case c.acknowledgements != nil && !c.isPastCutoff(slot),
 		c.acknowledgements == nil && c.finalNumber <= c.epoch.GetLastListVoteNumber(slot)+c.Chain.GetDepth():
 		c.requests.Poll(now)
-	default:
+	case c.requests.IsDue(now):
 		c.close()
 	}
 }
@@ -80,7 +84,7 @@ func (c *collection) announceCertified(quorum protocol.QuorumSignature, acknowle
 		delay += min(max(acknowledgementDuration/2, minSpreadDelay), maxSpreadDelay)
 	}
 	c.acknowledgements, c.requests = nil, c.CollectSignatures(pool.SignatureQuery{
-		Epoch: c.epoch, GetTally: c.openConfirmations, StartTime: c.Loop.Elapsed() + delay, Backoff: requestBackoff,
+		Epoch: c.epoch, GetTally: c.openConfirmations, Previous: c.acknowledgements, StartTime: c.Loop.Elapsed() + delay, Backoff: c.getBackoff(),
 		BuildRequest: func(route wire.SumRoute) wire.Message {
 			return &wire.ConfirmationRequest{ProposalHash: c.hash, Anchor: c.anchor, Route: route}
 		},
@@ -88,8 +92,14 @@ func (c *collection) announceCertified(quorum protocol.QuorumSignature, acknowle
 	c.Loop.After(delay, c.advance)
 }
 
-// openConfirmations sets the anchor of the next request, and returns its tally.
+// openConfirmations sets the anchor of the next request, and returns its tally. A new anchor costs every host another
+// signature, so one that a third of the stake has accepted gets one repetition.
 func (c *collection) openConfirmations() *pool.Signatures {
+	if tally := c.confirmations[c.anchor]; tally != nil && !c.isAnchorRepeated && 3*tally.CountVerified() >= int(c.epoch.CheckerCount) {
+		c.isAnchorRepeated = true
+		return tally
+	}
+	c.isAnchorRepeated = false
 	anchor := c.finalNumber
 	if c.Chain.CheckAnchor(c.proposal.Slot, anchor) != nil {
 		anchor = c.proposal.Slot

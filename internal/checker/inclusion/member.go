@@ -3,6 +3,7 @@ package inclusion
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/liststore"
 	"github.com/sitarapay/bucketchain/internal/consensus/pool"
@@ -34,6 +35,8 @@ type proposalState struct {
 	// hashes has a second element only for a double list. The host acknowledges the first.
 	hashes          []protocol.Hash
 	acknowledgement signatureState
+	// startTime is when the verification of the first began, or 0 if a certified list brought it.
+	startTime time.Duration
 }
 
 // listState belongs to a certified list that arrived in this process.
@@ -84,7 +87,7 @@ func (m *member) verifyProposal(sender wire.Peer, message *wire.ListProposal) {
 	if m.isPastCutoff(proposal.Slot) {
 		return
 	}
-	hash := proposal.Hash()
+	hash, startTime := proposal.Hash(), m.Loop.Elapsed()
 	switch state := m.proposals[proposalKey{proposal.Slot, proposal.Author}]; {
 	case state != nil && state.hashes[0] == hash:
 		if sender == m.getAuthorPeer(proposal.Slot, proposal.Author) {
@@ -97,6 +100,7 @@ func (m *member) verifyProposal(sender wire.Peer, message *wire.ListProposal) {
 				// One more copy lets honest hosts discover an author that sends them different proposals.
 				m.Network.Send(message, m.NeighborHosts[m.Random.IntN(len(m.NeighborHosts))])
 				if state.hashes[0] == hash {
+					state.startTime = startTime
 					m.acknowledgeProposal(message, state)
 				}
 			}
@@ -127,7 +131,12 @@ func (m *member) acknowledgeProposal(request *wire.ListProposal, state *proposal
 	proposal := &request.Proposal
 	state.acknowledgement.route = request.Route
 	m.sendSignature(&state.acknowledgement, proposal, &wire.ListSignature{ProposalHash: state.hashes[0]}, func(done func(protocol.Signature)) error {
-		return m.Signer.SignAcknowledgement(proposal, done)
+		return m.Signer.SignAcknowledgement(proposal, func(signature protocol.Signature) {
+			if now := m.Loop.Elapsed(); state.startTime != 0 {
+				m.processing = processingSample{duration: now - state.startTime, endTime: now}
+			}
+			done(signature)
+		})
 	})
 }
 

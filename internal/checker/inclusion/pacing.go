@@ -21,6 +21,13 @@ const (
 	// (journal/list-congestion.md).
 	congestedSpacing       = 8 * fullSpacing
 	maxAcknowledgementTime = repeatSpacing
+	// A transfer's first proposal has graceStepCount step times for its quorums, in which no author repeats it.
+	// Only the first has, so dishonest authors can add that time only once in proposedLifetime (journal/list-cost.md).
+	graceStepCount   = 5
+	proposedLifetime = 16 * time.Second
+	// overdueSpacing applies to the repetitions from overdueAge after the first proposal on.
+	overdueSpacing = 16 * fullSpacing
+	overdueAge     = 4 * time.Second
 	// firstTurnDelay lets other hosts learn that the slot is final.
 	firstTurnDelay = fullSpacing / 4
 )
@@ -28,12 +35,18 @@ const (
 // pacer decides when an author proposes.
 type pacer struct {
 	*shared
-	// proposedSlots maps a transaction ID to the highest slot of a proposal that holds it. Any other ID is new.
-	proposedSlots map[protocol.Hash]uint64
+	// proposed is keyed by transaction ID.
+	proposed map[protocol.Hash]proposedTransfer
+}
+
+// proposedTransfer holds the highest slot of the proposals with one transfer, and the monotonic time of the first.
+type proposedTransfer struct {
+	slot      uint64
+	firstTime time.Duration
 }
 
 func newPacer(s *shared) *pacer {
-	return &pacer{shared: s, proposedSlots: map[protocol.Hash]uint64{}}
+	return &pacer{shared: s, proposed: map[protocol.Hash]proposedTransfer{}}
 }
 
 func (p *pacer) recordProposal(proposal *protocol.ListProposal, isCertified bool) {
@@ -43,20 +56,59 @@ func (p *pacer) recordProposal(proposal *protocol.ListProposal, isCertified bool
 		p.uncertified[key] = true
 	}
 	for _, id := range protocol.ComputeTransferIDs(p.Chain.ID, proposal.Transfers) {
-		p.proposedSlots[id] = max(p.proposedSlots[id], proposal.Slot)
+		entry, exists := p.proposed[id]
+		if !exists {
+			entry.firstTime = p.Loop.Elapsed()
+		}
+		p.proposed[id] = proposedTransfer{max(entry.slot, proposal.Slot), entry.firstTime}
 	}
 }
 
 func (p *pacer) forgetExpiredProposals() {
-	maps.DeleteFunc(p.proposedSlots, func(_ protocol.Hash, slot uint64) bool { return p.isPastCutoff(slot) })
+	now := p.Loop.Elapsed()
+	maps.DeleteFunc(p.proposed, func(_ protocol.Hash, entry proposedTransfer) bool {
+		return now-entry.firstTime >= proposedLifetime && p.isPastCutoff(entry.slot)
+	})
 	maps.DeleteFunc(p.uncertified, func(key proposalKey, _ bool) bool { return p.isPastCutoff(key.slot) })
 }
 
+// candidateCounts divides candidates by the state of their proposals. It omits those in their grace period.
+type candidateCounts struct{ newCount, repeatedCount, overdueCount int }
+
+func (p *pacer) countCandidates(candidates []*candidate) (counts candidateCounts) {
+	now, gracePeriod := p.Loop.Elapsed(), graceStepCount*p.getStepTime()
+	for _, entry := range candidates {
+		switch proposed, exists := p.proposed[entry.id]; {
+		case !exists || p.isPastCutoff(proposed.slot):
+			counts.newCount++
+		case now-proposed.firstTime >= overdueAge:
+			counts.overdueCount++
+		case now-proposed.firstTime >= gracePeriod:
+			counts.repeatedCount++
+		}
+	}
+	return counts
+}
+
+// isTurnNeeded reports whether any of candidates is outside its grace period.
+func (p *pacer) isTurnNeeded(candidates []*candidate) bool {
+	return p.countCandidates(candidates) != candidateCounts{}
+}
+
 func (p *pacer) getSpacing(candidates []*candidate) time.Duration {
-	spacing := p.getUsualSpacing(candidates)
-	// Full lists keep their rate, because the lists of a flood would otherwise not keep up with it.
-	if spacing > fullSpacing && p.isCongested(spacing) {
-		return congestedSpacing
+	epoch, counts, spacing := p.GetCurrentEpoch(), p.countCandidates(candidates), repeatSpacing
+	switch {
+	// The lists of a flood keep up with it only at the full rate.
+	case 2*counts.newCount > epoch.GetListLengthLimit():
+		return fullSpacing
+	case counts.newCount > 0:
+		spacing = newSpacing
+	case counts.repeatedCount == 0 && counts.overdueCount > 0:
+		return overdueSpacing
+	}
+	// An author that has not yet verified the previous one's proposal would duplicate it. Rounding keeps the authors in phase.
+	if spacing = max(spacing, p.getStepTime().Truncate(newSpacing)); p.isCongested(spacing) {
+		return max(spacing, congestedSpacing)
 	}
 	return spacing
 }
@@ -64,22 +116,6 @@ func (p *pacer) getSpacing(candidates []*candidate) time.Duration {
 // isCongested reports whether acknowledgements are late for proposals that are spacing apart.
 func (s *shared) isCongested(spacing time.Duration) bool {
 	return time.Duration(len(s.uncertified))*spacing >= maxAcknowledgementTime
-}
-
-func (p *pacer) getUsualSpacing(candidates []*candidate) time.Duration {
-	newCount := 0
-	for _, entry := range candidates {
-		if _, isProposed := p.proposedSlots[entry.id]; !isProposed {
-			newCount++
-		}
-	}
-	switch {
-	case 2*newCount > p.GetCurrentEpoch().GetListLengthLimit():
-		return fullSpacing
-	case newCount > 0:
-		return newSpacing
-	}
-	return repeatSpacing
 }
 
 // getTurnDelay returns the time until the author's next turn at spacing.

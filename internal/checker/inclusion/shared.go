@@ -42,6 +42,7 @@ type shared struct {
 	// uncertified holds the known proposals that have no certified list and are not past their cutoff.
 	uncertified                 map[proposalKey]bool
 	nextDemandTime, demandDelay time.Duration
+	processing                  processingSample
 }
 
 func newShared(options Options) *shared {

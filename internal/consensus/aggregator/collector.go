@@ -45,6 +45,9 @@ func (c *Collector) AddHostSignature(host int, signature protocol.Signature) {
 // HasSignatureOf reports whether host has sent a signature, so that a repeated request can skip it.
 func (c *Collector) HasSignatureOf(host int) bool { return c.group.hasVote(host) }
 
+// CountVerified returns the count of the checkers whose signatures have been verified.
+func (c *Collector) CountVerified() int { return c.group.verified.total }
+
 // Close abandons the collection. onQuorum does not run afterwards.
 func (c *Collector) Close() {
 	c.group.isClosed = true

@@ -7,9 +7,18 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 )
 
+// Each time the answers have grown by the pool's stake divided by progressStepCount, the next round is at least
+// progressDelay away. A repetition would only add to the work of a collector or a pool that is slow (journal/list-cost.md).
+const (
+	progressStepCount = 32
+	progressDelay     = 150 * time.Millisecond
+)
+
 // Backoff is the delay after each round of a request. It doubles from Initial to Max, and PerHost is added for each mesh host of the epoch.
 type Backoff struct {
 	Initial, Max, PerHost time.Duration
+	// Min is the least delay, with that addition.
+	Min time.Duration
 	// IsExtended lets Messenger.DrawRetryDelay exceed that delay. It is for a query that many nodes make at once.
 	IsExtended bool
 }
@@ -21,6 +30,8 @@ type Query struct {
 	BuildRequest func() wire.Message
 	// IsMissing reports whether the tally needs an answer of a host.
 	IsMissing func(host int) bool
+	// CountStake, if not nil, returns the stake of the verified answers. No round starts while that grows quickly.
+	CountStake func() int
 	// StartTime is when the first round is due, on the clock whose values Poll receives.
 	StartTime time.Duration
 	Backoff   Backoff
@@ -39,6 +50,8 @@ type Collection struct {
 	roundCount int
 	// nextHost is the index at which the next round starts to count leaves.
 	nextHost int
+	// progressStake is the result of Query.CountStake at the latest round or postponement.
+	progressStake int
 }
 
 // CollectQuorum returns the collection of query. It sends nothing before Poll.
@@ -51,7 +64,7 @@ func (c *Collection) IsDue(now time.Duration) bool { return now >= c.nextTime }
 
 // Poll starts a round if one is due at now.
 func (c *Collection) Poll(now time.Duration) {
-	if !c.IsDue(now) {
+	if c.postponeDuringProgress(now); !c.IsDue(now) {
 		return
 	}
 	backoff := c.query.Backoff
@@ -68,9 +81,22 @@ func (c *Collection) Poll(now time.Duration) {
 			c.nextTime += backoff.PerHost
 		}
 	}
+	c.nextTime = max(c.nextTime, now+backoff.Min)
 	c.roundCount++
 	request := c.query.BuildRequest()
 	c.messenger.Broadcast(c.query.Epoch, request, c.selectHosts())
+	if c.query.CountStake != nil {
+		c.progressStake = c.query.CountStake()
+	}
+}
+
+func (c *Collection) postponeDuringProgress(now time.Duration) {
+	if c.query.CountStake == nil || c.roundCount == 0 {
+		return
+	}
+	if stake := c.query.CountStake(); (stake-c.progressStake)*progressStepCount >= int(c.query.Epoch.CheckerCount) {
+		c.progressStake, c.nextTime = stake, max(c.nextTime, now+progressDelay)
+	}
 }
 
 // selectHosts returns the predicate of a round's recipients: the missing mesh hosts, and the next MaxLeafCount missing leaves.

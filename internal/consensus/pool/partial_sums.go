@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// A repetition for at most maxDirectLeafCount leaves takes their own answers, which use all of the router's paths.
-	maxDirectLeafCount = 512
+	// A first repetition for at most maxEarlyDirectLeafCount leaves, or a later one for maxDirectLeafCount, takes their own
+	// answers. Those use all of the router's paths, and each costs the collector four messages and a verification.
+	maxEarlyDirectLeafCount = 64
+	maxDirectLeafCount      = 512
 	// So does the last of every directAttemptPeriod attempts for any count, because every mesh host may be dishonest.
 	directAttemptPeriod = 6
 	// maxPartialSumCount bounds the sums of one message from one sender in a round, since each can cost a verification.
@@ -117,7 +119,8 @@ func (m *Messenger) SelectRoute(epoch *membership.Epoch, attempt int, isMissing 
 		}
 	}
 	switch {
-	case leafCount == 0, !hasMeshHost, attempt > 0 && leafCount <= maxDirectLeafCount, attempt%directAttemptPeriod == directAttemptPeriod-1:
+	case leafCount == 0, !hasMeshHost, attempt > 0 && leafCount <= maxEarlyDirectLeafCount, attempt > 1 && leafCount <= maxDirectLeafCount,
+		attempt%directAttemptPeriod == directAttemptPeriod-1:
 		return wire.DirectRoute
 	case attempt%2 == 1:
 		return pinnedRoute
@@ -206,6 +209,8 @@ type SignatureQuery struct {
 	BuildRequest func(route wire.SumRoute) wire.Message
 	StartTime    time.Duration
 	Backoff      Backoff
+	// Previous, if not nil, is the collector's tally of a moment ago. If the pinned hosts supplied most of that, they are asked first.
+	Previous *Signatures
 }
 
 // CollectSignatures is CollectQuorum in which mesh hosts add up the answers of their leaves. The owner adds the direct
@@ -213,8 +218,12 @@ type SignatureQuery struct {
 func (m *Messenger) CollectSignatures(query SignatureQuery) *Collection {
 	var tally *Signatures
 	attemptCount := 0
+	if previous := query.Previous; previous != nil && 2*previous.pinnedSignerCount > len(previous.epoch.Hosts) {
+		attemptCount = 1
+	}
 	return m.CollectQuorum(Query{
 		Epoch: query.Epoch, StartTime: query.StartTime, Backoff: query.Backoff, IsMissing: func(host int) bool { return tally.IsMissing(host) },
+		CountStake: func() int { return tally.CountVerified() },
 		BuildRequest: func() wire.Message {
 			tally = query.GetTally()
 			route := tally.startRound(m, attemptCount)
@@ -230,6 +239,9 @@ func (s *Signatures) startRound(m *Messenger, attempt int) wire.SumRoute {
 		Epoch: s.epoch, Subject: sha256.Sum256(s.message), Route: route, IsMissing: s.IsMissing,
 		OnSum: func(message, details []byte, sum aggregator.HostSignature) {
 			if sum.Round = attempt; bytes.Equal(message, s.message) && len(details) == 0 {
+				if route == pinnedRoute {
+					s.pinnedSignerCount += len(sum.Signers)
+				}
 				s.collector.AddPartialSum(sum)
 				s.scheduleVerification(m.loop)
 			}

@@ -14,6 +14,8 @@ type Signatures struct {
 	collector               *aggregator.Collector
 	message                 []byte
 	isVerificationScheduled bool
+	// pinnedSignerCount counts the signers that the sums of the pinned route have named.
+	pinnedSignerCount int
 }
 
 // NewSignatures returns a tally that calls onQuorum once, with a valid signature, and never from within AddSignature.
@@ -37,6 +39,9 @@ func (s *Signatures) AddSignature(sender wire.Peer, signature protocol.Signature
 
 // IsMissing implements Query.IsMissing. A nil tally lacks every signature.
 func (s *Signatures) IsMissing(host int) bool { return s == nil || !s.collector.HasSignatureOf(host) }
+
+// CountVerified returns the stake of the hosts whose signatures have been verified.
+func (s *Signatures) CountVerified() int { return s.collector.CountVerified() }
 
 // Close abandons the tally, which may be nil. onQuorum does not run afterwards.
 func (s *Signatures) Close() {

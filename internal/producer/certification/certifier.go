@@ -143,6 +143,7 @@ func (c *Certifier) Advance(height uint64) {
 	for _, block := range c.sealedBlocks {
 		if block.instance != nil && block.sealed.Header.Height == height {
 			block.aggregator.RecordParentCertificate()
+			c.startFallbackTimer(block)
 		}
 	}
 	c.sealedBlocks = slices.DeleteFunc(c.sealedBlocks, func(block *sealedBlock) bool {

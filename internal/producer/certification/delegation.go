@@ -11,12 +11,15 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// A leaf's first producer asks for its vote after twice the usual time in which aggregates cover half of the assigned
-// leaves, within these bounds, and its second after twice that. The time to a certificate would not do, because each
-// fallback raises it (journal/active-hosts.md).
+// A leaf's first producer asks for its vote after twice the time in which aggregates cover half of the assigned leaves,
+// in this block or usually, within these bounds, and its second after twice that. The time to a certificate would not do,
+// because each fallback raises it (journal/active-hosts.md).
 const (
 	minFallbackDelay = 300 * time.Millisecond
 	maxFallbackDelay = 5 * time.Second
+	// Until half of a block's leaves are covered, the delay is at least Overlay.GetMaxRetryDelay divided by
+	// coverageWaitsPerRetryDelay. A pool that is slow as a whole gains nothing from the fallback (journal/list-cost.md).
+	coverageWaitsPerRetryDelay = 4
 )
 
 // delegation is the state of one block's assigned leaves.
@@ -25,8 +28,11 @@ type delegation struct {
 	assignment *aggregator.Assignment
 	// isDelegated is set until the last fallback. Requests then take the router's redundant paths to every leaf.
 	isDelegated bool
-	// startTime is a value of Loop.Elapsed.
-	startTime time.Duration
+	// startTime is the value of Loop.Elapsed from which hosts could vote. It is valid if isTimerStarted.
+	startTime      time.Duration
+	isTimerStarted bool
+	// coverageTime is the time from then until aggregates covered half of the leaves, or 0.
+	coverageTime time.Duration
 	// isCovered marks the hosts that an aggregate has claimed.
 	isCovered               []bool
 	leafCount, coveredCount int
@@ -39,19 +45,21 @@ func (d *delegation) awaitsAggregate(host int) bool {
 	return d.isDelegated && d.assignment.GetActiveHost(host) != host
 }
 
+func (d *delegation) isHalfCovered() bool { return 2*d.coveredCount >= d.leafCount }
+
 // isUsableActiveHost reports whether host may be assigned its leaves.
 func (c *Certifier) isUsableActiveHost(block *sealedBlock, host int) bool {
 	peer := block.epoch.HostPeers[host]
 	return c.Network.IsConnected(peer) && !c.Recorder.IsSilent(peer) && !block.verifier.IsSuspect(host)
 }
 
-// startDelegation tells each active host its leaves, and starts the timers of the fallback.
+// startDelegation tells each active host its leaves.
 func (c *Certifier) startDelegation(block *sealedBlock) {
 	if block.assignment == nil {
 		c.assignedLeaves.Set(0)
 		return
 	}
-	block.isDelegated, block.startTime, block.isCovered = true, c.Loop.Elapsed(), make([]bool, len(block.epoch.Hosts))
+	block.isDelegated, block.isCovered = true, make([]bool, len(block.epoch.Hosts))
 	for host, peer := range block.epoch.HostPeers {
 		if leaves := block.assignment.ListLeaves(host); len(leaves) > 0 {
 			block.leafCount += len(leaves)
@@ -59,10 +67,31 @@ func (c *Certifier) startDelegation(block *sealedBlock) {
 		}
 	}
 	c.assignedLeaves.Set(float64(block.leafCount))
-	// One sample may span a halt.
-	delay := min(max(2*slices.Min(c.coverageTimes[:]), minFallbackDelay), maxFallbackDelay)
+	c.startFallbackTimer(block)
+}
+
+// startFallbackTimer does nothing while the block's parent is open, because no host can vote until then.
+func (c *Certifier) startFallbackTimer(block *sealedBlock) {
+	if block.isDelegated && !block.isTimerStarted && block.sealed.Header.Height <= c.height {
+		block.isTimerStarted, block.startTime = true, c.Loop.Elapsed()
+		// One sample may span a halt.
+		c.pollFallback(block, max(2*slices.Min(c.coverageTimes[:]), minFallbackDelay))
+	}
+}
+
+// pollFallback starts the fallback once it is due, and at the earliest usualDelay after the block's startTime.
+func (c *Certifier) pollFallback(block *sealedBlock, usualDelay time.Duration) {
+	delay := 2 * block.coverageTime
+	if !block.isHalfCovered() {
+		delay = c.Overlay.GetMaxRetryDelay() / coverageWaitsPerRetryDelay
+	}
+	delay = min(max(delay, usualDelay), maxFallbackDelay)
+	if remaining := block.startTime + delay - c.Loop.Elapsed(); remaining > 0 {
+		c.Loop.After(min(remaining, minFallbackDelay), func() { c.pollFallback(block, usualDelay) })
+		return
+	}
 	for turn := range membership.ProducerUplinkCount {
-		c.Loop.After(delay<<turn, func() {
+		c.Loop.After(delay<<turn-delay, func() {
 			block.isDelegated = turn < membership.ProducerUplinkCount-1
 			c.requestMissingVotes(block, turn)
 		})
@@ -170,8 +199,9 @@ func (c *Certifier) recordCoverage(block *sealedBlock, hosts []int) {
 			continue
 		}
 		block.isCovered[host] = true
-		if block.coveredCount++; block.coveredCount == (block.leafCount+1)/2 {
-			c.coverageTimes = [2]time.Duration{c.coverageTimes[1], c.Loop.Elapsed() - block.startTime}
+		if block.coveredCount++; block.coveredCount == (block.leafCount+1)/2 && block.isTimerStarted {
+			block.coverageTime = c.Loop.Elapsed() - block.startTime
+			c.coverageTimes = [2]time.Duration{c.coverageTimes[1], block.coverageTime}
 		}
 	}
 }

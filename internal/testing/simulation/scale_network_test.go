@@ -57,8 +57,8 @@ type scaleNetwork struct {
 	// The producers apply forgery to the next block with a transfer, whose height is forgedHeight.
 	forgery                               *byzantine.Forgery
 	forgedHeight, voidHeight, finalHeight uint64
-	// producerMessageCounts, if not nil, counts the messages to producers by type.
-	producerMessageCounts map[string]int
+	// producerMessageCounts and leafMessageCounts, if not nil, count the messages to those nodes by type.
+	producerMessageCounts, leafMessageCounts map[string]int
 	// hostCost counts the operations of a whole host's current job.
 	hostCost producerCost
 	// cost holds the producers' totals, and finalityTimes the time from each header's timestamp to its first announced certificate.
@@ -229,6 +229,8 @@ func (l scaleLinks) Send(message wire.Message, peers ...wire.Peer) {
 		receiver.timedLoop.After(delay+l.processes[l.self].chargeCore(l.scheduler.Elapsed(), messageCost), func() {
 			if receiver.receivedCount++; peer < scaleProducerCount && l.producerMessageCounts != nil {
 				l.producerMessageCounts[fmt.Sprintf("%T", byzantine.DecodePayload(message))]++
+			} else if peer >= l.meshSize && l.leafMessageCounts != nil {
+				l.leafMessageCounts[fmt.Sprintf("%T", byzantine.DecodePayload(message))]++
 			}
 			receiver.chargeCore(l.scheduler.Elapsed(), messageCost)
 			handler.HandleMessage(l.self, message)
