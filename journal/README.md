@@ -65,6 +65,7 @@ Each entry records one design decision: the problem, the options that were tried
 
 - [Inclusion lists](inclusion-lists.md)
 - [Lists that slow each other](list-congestion.md)
+- [What a list costs a slow pool](list-cost.md)
 - [Spreading fraud proofs and evidence](fraud-proofs.md)
 - [Host recovery](host-recovery.md)
 - [Dishonest hosts imposed work on others](imposed-work.md)

@@ -118,7 +118,7 @@ Two other runs of the new build had a p99 of 2,310 and 2,617, against the limit 
 | Assignment | With each header, every producer tells an active host which leaves it accepts from it. So no two aggregates overlap. A host that is disconnected, 2 s late with its vote or has sent an invalid signature gets none |
 | Requests | Headers, backup requests and certificates reach the leaves through the active host, in an envelope that the producer has signed. The host also fetches and pushes their buckets |
 | Votes | The host verifies and adds up the votes, backup votes and void votes. It sends the sum once all expected ones are present, 30 ms after half of them, or 120 ms after the first, and later ones cumulatively |
-| Fallback | If no aggregate covers a leaf after twice the usual time, at least 300 ms, its first producer asks it directly, and its second after twice that. For a block that is still open, the second disregards aggregates that do not answer its request. The leaf then pulls its bucket and sends its vote to every producer. It also does so unasked after about 1 s |
+| Fallback | If no aggregate covers a leaf after [twice the usual time](list-cost.md#rules) from the parent's certificate, at least 300 ms, its first producer asks it directly, and its second after twice that. For a block that is still open, the second disregards aggregates that do not answer its request. The leaf then pulls its bucket and sends its vote to every producer. It also does so unasked after about 1 s without its bucket, or 1 to 8 s after its vote |
 | Change | After three such blocks in a row, or one false bucket, the leaf attaches to another uplink. It avoids the failed one for a minute, and twice as long after each further failure |
 
 A leaf without an active host uses [routed messages](../docs/leaf-hosts.md#routing) throughout. That costs each producer one message for each vote.

@@ -212,7 +212,7 @@ restart, and then 87 ms, against a healthy 85 ms (`gateway-outage`).
 ## The authors' pace
 
 Authors act in round-robin order: about 16 a second if over L / 2 of their transfers are in no proposal that they know, 8 if any is, and otherwise 4.
-The last two rates fall to 2 while they know 2 and 1 uncertified proposals, respectively. In version 1 it is always 16.
+The last two rates fall to 2 while they know 2 and 1 uncertified proposals, respectively. [Later rules](list-cost.md#rules) add a grace period, and slow the turns of a large or slow pool. In version 1 it is always 16.
 
 For the alarm about a missed deadline, a host that lacks the certificates of those numbers asks its peers for them, for up to 16 s after it has learned that the deadline is final.
 

@@ -64,7 +64,7 @@ Each figure is one run of one seed, without a load of transfers, on several buil
 | From the last first start to a final block | 0.38 | 1.36 | 0.37 to 0.41 |
 
 With only the pinned hosts honest, a list took 2.0 to 2.1 s with 1,000 hosts while sums were verified only at a quorum or a round's start, and 1.4 to 1.5 s with rule 4's timer.
-**With 5,000 hosts it took over 3 s.** The cause was not traced.
+**With 5,000 hosts it took over 3 s.** [Later rules](list-cost.md) cut that to 1.9 s.
 
 **Wrong guess: voids were already cheap.** The first run of 20,000 hosts grew to 46 GB in the void and was stopped. With 1,000 hosts, the producers got these messages:
 
@@ -103,4 +103,4 @@ At 2% of a core each, 1,500 leaves alone need 30 cores, and 1,000 need 20. Wheth
 | Request | Each round names an uplink position: an unpinned one, then the pinned one, and so on in turn. Each leaf sends its signature to that uplink |
 | Sum | The uplink verifies and adds up the signatures that the collector lacks |
 | Check | The collector accepts only an uplink's own leaves, and verifies each sum. A later round's sum replaces one that it overlaps |
-| Fallback | A repetition for at most 512 leaves, every sixth round, and a repeated survey take the hosts' own [routed](../docs/leaf-hosts.md#routing) answers |
+| Fallback | A first repetition for at most 64 leaves, a later one for 512, every sixth round, and a repeated survey take the hosts' own [routed](../docs/leaf-hosts.md#routing) answers |
