@@ -20,7 +20,7 @@ The stage `sync`, 1.6 s there, was that wait for the parent. It was not the disk
 | Node | Work |
 |---|---|
 | Leaf | 3 pairings, 2 sums of a quorum's keys, 2 signatures, 2 syncs of its record and 2 shares. About 30 envelopes: 4 broadcasts and a demand in 4 copies, a notice in 2, and the headers of all 8 producers for a block with a list set. Copies are verified once |
-| Mesh host | The same, 2 sums with a pairing each, and 400 forwarded envelopes with 10 leaves |
+| Mesh host | The same, 2 sums with a pairing each, and 360 forwarded envelopes where 8 mesh hosts had 76 leaves |
 | Pinned host | Each broadcast to each of its leaves, and all their shares in a repetition |
 | Author | In each quorum, about one envelope on four paths from each mesh host, and a pairing every 50 ms |
 
