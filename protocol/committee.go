@@ -5,7 +5,12 @@ import (
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/sitarapay/bucketchain/protocol/internal/multihash"
 )
+
+// shuffleBatchSize is the count of generator blocks that are hashed together. It is a power of two.
+const shuffleBatchSize = 32
 
 // shuffleIndexes returns an unbiased Fisher-Yates permutation of 0 to count-1.
 // Its generator is the big-endian 32-bit words of SHA-256(tagShuffle || key || counter) for counter = 0, 1, ...
@@ -14,15 +19,13 @@ func shuffleIndexes(key Hash, count int) []uint32 {
 	for index := range order {
 		order[index] = uint32(index)
 	}
-	var block Hash
-	var wordIndex uint32
-	for last := count - 1; last > 0; wordIndex++ {
-		if wordIndex%8 == 0 {
-			var counter [4]byte
-			binary.BigEndian.PutUint32(counter[:], wordIndex/8)
-			block = hashTagged(tagShuffle, key[:], counter[:])
+	blocks := new([shuffleBatchSize][32]byte)
+	for last, wordIndex := count-1, 0; last > 0; wordIndex++ {
+		offset := wordIndex & (8*shuffleBatchSize - 1)
+		if offset == 0 {
+			hashShuffleBlocks(blocks, key, uint32(wordIndex/8))
 		}
-		word, bound := binary.BigEndian.Uint32(block[wordIndex%8*4:]), uint32(last+1)
+		word, bound := binary.BigEndian.Uint32(blocks[offset/8][offset%8*4:]), uint32(last+1)
 		chosen := word % bound
 		if uint64(word-chosen)+uint64(bound) > 1<<32 {
 			continue // the last, incomplete multiple of bound would favor small values
@@ -31,6 +34,17 @@ func shuffleIndexes(key Hash, count int) []uint32 {
 		last--
 	}
 	return order
+}
+
+// hashShuffleBlocks sets blocks to the generator's output for the counters from firstCounter on.
+func hashShuffleBlocks(blocks *[shuffleBatchSize][32]byte, key Hash, firstCounter uint32) {
+	queue, preimage := multihash.NewQueue(), [1 + len(key) + 4]byte{byte(tagShuffle)}
+	copy(preimage[1:], key[:])
+	for index := range blocks {
+		binary.BigEndian.PutUint32(preimage[1+len(key):], firstCounter+uint32(index))
+		queue.Add(&blocks[index], preimage[:])
+	}
+	queue.Finish()
 }
 
 // Draw assigns every checker to exactly one bucket's committee. It is immutable.
