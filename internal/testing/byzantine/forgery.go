@@ -104,9 +104,7 @@ var MoneyForgeries = []Forgery{
 func NewForgeryHooks(chain *protocol.Chain, onProposal func(height uint64, name string), selectForgery func(height uint64, parent *protocol.Header, isOwn bool) *Forgery) PolicyHooks {
 	return PolicyHooks{
 		// A broken root join needs transfers in several buckets.
-		cutBuckets: func(transferCount int) []uint32 {
-			return state.CutBuckets(transferCount, int(chain.GetGenesisEpoch().BucketCount))
-		},
+		cutBuckets: state.CutBuckets,
 		EditSelection: func(height uint64, parent *protocol.Header, listed, pending []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
 			if forgery := selectForgery(height, parent, true); forgery != nil {
 				return forgery.EditSelection(chain, listed, pending)

@@ -17,7 +17,7 @@ type PolicyHooks struct {
 	IsListIgnored func(list *protocol.ListProposal) bool
 	// EditSelection returns a block's two parts. It must not modify its arguments.
 	EditSelection func(height uint64, parent *protocol.Header, listed, pending []*mempool.Entry) (newListed, newPending []*mempool.Entry)
-	cutBuckets    func(transferCount int) []uint32
+	cutBuckets    func(transferCount, bucketCount int) []uint32
 	// executeBlock returns nil and no error to leave the block to the next behavior or the honest policy.
 	executeBlock     func(input proposal.BlockInput) (*state.Execution, error)
 	observeExecution func(input proposal.BlockInput, execution *state.Execution)
@@ -72,7 +72,7 @@ func (p Policy) SelectTransfers(height uint64, parent *protocol.Header, listed, 
 func (p Policy) CutBuckets(epoch *protocol.Epoch, transfers []protocol.Transfer) []uint32 {
 	for _, active := range p.ListHooks(0) {
 		if active.cutBuckets != nil {
-			return active.cutBuckets(len(transfers))
+			return active.cutBuckets(len(transfers), int(epoch.BucketCount))
 		}
 	}
 	return p.HonestPolicy.CutBuckets(epoch, transfers)

@@ -33,10 +33,10 @@ func GetTargetBucket(chain *protocol.Chain) uint32 { return chain.GetGenesisEpoc
 func newWithholdHooks(b *instance) hooks {
 	var releaseTime time.Time
 	// An empty bucket cannot be withheld, so the target gets at least one transfer.
-	cutBuckets := func(transferCount int) []uint32 {
+	cutBuckets := func(transferCount, bucketCount int) []uint32 {
 		reservedCount := min(transferCount, 1)
-		endIndexes := state.CutBuckets(transferCount-reservedCount, int(b.Chain.GetGenesisEpoch().BucketCount))
-		for bucket := GetTargetBucket(b.Chain); bucket < b.Chain.GetGenesisEpoch().BucketCount; bucket++ {
+		endIndexes := state.CutBuckets(transferCount-reservedCount, bucketCount)
+		for bucket := GetTargetBucket(b.Chain); bucket < uint32(bucketCount); bucket++ {
 			endIndexes[bucket] += uint32(reservedCount)
 		}
 		return endIndexes

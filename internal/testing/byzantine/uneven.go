@@ -43,8 +43,8 @@ func init() {
 func newCutHooks(b *instance, getSize func(bucket int) int) hooks {
 	var transferSize atomic.Int64
 	transferSize.Store(initialTransferSize)
-	cutBuckets := func(transferCount int) []uint32 {
-		counts, small := make([]int, b.Chain.GetGenesisEpoch().BucketCount), []int{}
+	cutBuckets := func(transferCount, bucketCount int) []uint32 {
+		counts, small := make([]int, bucketCount), []int{}
 		for bucket := range counts {
 			counts[bucket] = min(transferCount, min(getSize(bucket), int(b.Chain.GetGenesisEpoch().MaxPayloadSize)*15/16)/int(transferSize.Load()))
 			if transferCount -= counts[bucket]; getSize(bucket) == 0 {
