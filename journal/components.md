@@ -27,3 +27,20 @@ monitoring landed interleaved, so the split's own share was never counted.
 
 CI first ran the producer's tests under the race detector after block sync had begun to verify certificates in parallel. It found a race
 in the tests' own verification cache, a plain map, and none in the product.
+
+## Types with over 60 methods
+
+| Type | Methods before | After | Components |
+|---|---|---|---|
+| `client.Sender` | 122 | 33 | Payment index, account reader, history scanner, budget, reservations, confirmation, scheduler, commit queue, resolver, version 1 records |
+| `client.Client` | 105 | 59 | Chain recorder, geneses, clock, certificates, checkpoints, one watch |
+| `chaos.Run` | 89 | 60 | Load, commands, the steps of one scenario; the waits moved to the observer |
+| The simulation, and its observer | 76, 73 | 52, 57 | Fault injector; checkers of signatures and of receipts |
+| `httpserver.Server` | 69 | 58 | Records, documents, traces |
+| `blockstore.Store` | 69 | 56 | Indexer, scrubber, proof cache |
+| `Producer`, `Candidates` | 68, 62 | 57, 57 | Heartbeats, prober; accuser |
+
+Each component holds the fields of one job. The method bodies did not change, so locks and writes keep their order, and three simulation traces were the same before and after.
+
+The split does not make the components independent. Those of a sender share its one mutex and reach each other through it, because a nonce, its funds and its queued write must change in one step.
+A lock for each component was not tried. A few components, such as the geneses and checkpoints, keep their state only in the store.
