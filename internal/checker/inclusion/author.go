@@ -13,22 +13,22 @@ import (
 )
 
 const (
-	// Once a draft has taken candidatesPerClass transfers of a class, which fill two lists, a host may still forward forwardQuota.
+	// Once a pending proposal has taken candidatesPerClass transfers of a class, which fill two lists, a host may still forward forwardQuota.
 	candidatesPerClass = 2 * protocol.MaxListTransactionsLimit
 	forwardQuota       = 8
 )
 
 // author runs the proposals of this host's checkers.
 type author struct {
-	*shared
-	verifier    *aggregator.Verifier
-	pacer       *pacer
-	drafts      []*draft
-	collections []*collection
+	*componentState
+	verifier         *aggregator.Verifier
+	pacer            *pacer
+	pendingProposals []*pendingProposal
+	collections      []*collection
 }
 
-// draft gathers the transfers for one proposal.
-type draft struct {
+// pendingProposal gathers the transfers for one proposal.
+type pendingProposal struct {
 	proposalKey
 	candidates []*candidate
 	byID       map[protocol.Hash]*candidate
@@ -42,7 +42,7 @@ type draft struct {
 }
 
 func (a *author) isBusy() bool {
-	return len(a.collections) > 0 || slices.ContainsFunc(a.drafts, func(draft *draft) bool { return len(draft.candidates) > 0 })
+	return len(a.collections) > 0 || slices.ContainsFunc(a.pendingProposals, func(pending *pendingProposal) bool { return len(pending.candidates) > 0 })
 }
 
 func (a *author) handleForward(sender wire.Peer, forward *wire.ListForward) {
@@ -55,13 +55,13 @@ func (a *author) handleForward(sender wire.Peer, forward *wire.ListForward) {
 	a.hold.enable()
 	var accepted []*candidate
 	var missed *protocol.InclusionList
-	draft, source := a.openDraft(proposalKey{forward.Slot, forward.Author}), strconv.Itoa(int(sender))
+	pending, source := a.openProposal(proposalKey{forward.Slot, forward.Author}), strconv.Itoa(int(sender))
 	for _, forwarded := range forward.Candidates[:min(len(forward.Candidates), classCount*a.Chain.GetListEpoch(forward.Slot).GetListLengthLimit())] {
 		entry := &candidate{ListCandidate: forwarded, id: forwarded.Transfer.ComputeID(a.Chain.ID), source: source}
 		if list := a.listed[entry.id]; list != nil {
 			missed = list
 		}
-		if draft.admitCandidate(sender, entry) {
+		if pending.admitCandidate(sender, entry) {
 			accepted = append(accepted, entry)
 		}
 	}
@@ -71,9 +71,9 @@ func (a *author) handleForward(sender wire.Peer, forward *wire.ListForward) {
 	if len(accepted) > 0 {
 		a.Verify(sender, verification.Key{}, func() error { return a.verifyCandidates(forward.Slot, accepted) }, func() {
 			for _, entry := range accepted {
-				draft.addCandidate(entry)
+				pending.addCandidate(entry)
 			}
-			a.scheduleProposal(draft)
+			a.scheduleProposal(pending)
 		})
 	}
 }
@@ -99,101 +99,101 @@ func (a *author) verifyCandidates(slot uint64, candidates []*candidate) error {
 	return nil
 }
 
-func (a *author) openDraft(key proposalKey) *draft {
-	if index := slices.IndexFunc(a.drafts, func(draft *draft) bool { return draft.proposalKey == key }); index >= 0 {
-		return a.drafts[index]
+func (a *author) openProposal(key proposalKey) *pendingProposal {
+	if index := slices.IndexFunc(a.pendingProposals, func(pending *pendingProposal) bool { return pending.proposalKey == key }); index >= 0 {
+		return a.pendingProposals[index]
 	}
-	opened := &draft{proposalKey: key, byID: map[protocol.Hash]*candidate{}, counts: map[wire.Peer][classCount]int{}}
-	a.drafts = append(a.drafts, opened)
+	opened := &pendingProposal{proposalKey: key, byID: map[protocol.Hash]*candidate{}, counts: map[wire.Peer][classCount]int{}}
+	a.pendingProposals = append(a.pendingProposals, opened)
 	return opened
 }
 
 // isImprovedBy reports whether entry is new, or adds a funds proof.
-func (d *draft) isImprovedBy(entry *candidate) bool {
-	existing := d.byID[entry.id]
-	return !d.isProposed && (existing == nil || getClass(&entry.ListCandidate) < getClass(&existing.ListCandidate))
+func (p *pendingProposal) isImprovedBy(entry *candidate) bool {
+	existing := p.byID[entry.id]
+	return !p.isProposed && (existing == nil || getClass(&entry.ListCandidate) < getClass(&existing.ListCandidate))
 }
 
 // admitCandidate notes that sender awaits the list, and reports whether entry is worth its verification.
-func (d *draft) admitCandidate(sender wire.Peer, entry *candidate) bool {
-	counts, class := d.counts[sender], getClass(&entry.ListCandidate)
-	isAccepted := d.isImprovedBy(entry) && (d.totalCounts[class] < candidatesPerClass || counts[class] < forwardQuota)
+func (p *pendingProposal) admitCandidate(sender wire.Peer, entry *candidate) bool {
+	counts, class := p.counts[sender], getClass(&entry.ListCandidate)
+	isAccepted := p.isImprovedBy(entry) && (p.totalCounts[class] < candidatesPerClass || counts[class] < forwardQuota)
 	if isAccepted {
 		counts[class]++
-		d.totalCounts[class]++
+		p.totalCounts[class]++
 	}
-	d.counts[sender] = counts
+	p.counts[sender] = counts
 	return isAccepted
 }
 
-func (d *draft) addCandidate(entry *candidate) {
-	switch existing := d.byID[entry.id]; {
-	case !d.isImprovedBy(entry):
+func (p *pendingProposal) addCandidate(entry *candidate) {
+	switch existing := p.byID[entry.id]; {
+	case !p.isImprovedBy(entry):
 	case existing == nil:
-		d.byID[entry.id], d.candidates = entry, append(d.candidates, entry)
+		p.byID[entry.id], p.candidates = entry, append(p.candidates, entry)
 	default:
 		*existing = *entry
 	}
 }
 
-func (d *draft) removeCandidates(isMatch func(id protocol.Hash) bool) {
-	d.candidates = slices.DeleteFunc(d.candidates, func(entry *candidate) bool {
+func (p *pendingProposal) removeCandidates(isMatch func(id protocol.Hash) bool) {
+	p.candidates = slices.DeleteFunc(p.candidates, func(entry *candidate) bool {
 		if isMatch(entry.id) {
-			delete(d.byID, entry.id)
+			delete(p.byID, entry.id)
 		}
-		return d.byID[entry.id] == nil
+		return p.byID[entry.id] == nil
 	})
 }
 
 func (a *author) dropCandidates(ids []protocol.Hash) {
-	for _, draft := range a.drafts {
-		draft.removeCandidates(func(id protocol.Hash) bool { return slices.Contains(ids, id) })
+	for _, pending := range a.pendingProposals {
+		pending.removeCandidates(func(id protocol.Hash) bool { return slices.Contains(ids, id) })
 	}
 }
 
-// scheduleProposal moves the draft's turn whenever its spacing changes.
-func (a *author) scheduleProposal(draft *draft) {
-	if len(draft.candidates) == 0 || draft.slot > a.finalNumber || a.Signer.CheckSlot(draft.slot) != nil {
+// scheduleProposal moves the pending proposal's turn whenever its spacing changes.
+func (a *author) scheduleProposal(pending *pendingProposal) {
+	if len(pending.candidates) == 0 || pending.slot > a.finalNumber || a.Signer.CheckSlot(pending.slot) != nil {
 		return
 	}
-	if spacing := a.pacer.getSpacing(draft.candidates); spacing != draft.spacing {
-		if draft.spacing != 0 {
-			draft.cancelTurn()
+	if spacing := a.pacer.getSpacing(pending.candidates); spacing != pending.spacing {
+		if pending.spacing != 0 {
+			pending.cancelTurn()
 		}
-		draft.spacing = spacing
-		draft.cancelTurn = a.Loop.After(a.pacer.getTurnDelay(draft.proposalKey, spacing), func() { a.proposeDraft(draft) })
+		pending.spacing = spacing
+		pending.cancelTurn = a.Loop.After(a.pacer.getTurnDelay(pending.proposalKey, spacing), func() { a.proposePending(pending) })
 	}
 }
 
 // handleProposal takes each new verified proposal of any author, and again once it is certified.
 func (a *author) handleProposal(proposal *protocol.ListProposal, isCertified bool) {
 	a.pacer.recordProposal(proposal, isCertified)
-	for _, draft := range a.drafts {
-		a.scheduleProposal(draft)
+	for _, pending := range a.pendingProposals {
+		a.scheduleProposal(pending)
 	}
 }
 
-func (a *author) proposeDraft(draft *draft) {
+func (a *author) proposePending(pending *pendingProposal) {
 	// A transfer whose deadline has passed may be listed again, because it may have been skipped.
-	draft.removeCandidates(func(id protocol.Hash) bool { return a.listed[id] != nil && a.listed[id].Deadline() > a.finalNumber })
-	candidates := draft.candidates
-	if draft.spacing = 0; len(candidates) == 0 || draft.slot < a.getFirstOpenSlot() || !a.pacer.isTurnNeeded(candidates) {
+	pending.removeCandidates(func(id protocol.Hash) bool { return a.listed[id] != nil && a.listed[id].Deadline() > a.finalNumber })
+	candidates := pending.candidates
+	if pending.spacing = 0; len(candidates) == 0 || pending.slot < a.getFirstOpenSlot() || !a.pacer.isTurnNeeded(candidates) {
 		return
 	}
-	draft.isProposed, draft.candidates, draft.byID = true, nil, nil
+	pending.isProposed, pending.candidates, pending.byID = true, nil, nil
 	// All authors have much the same candidates, and must not all choose the same ones.
 	a.Random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	proposal := protocol.ListProposal{Slot: draft.slot, Author: draft.author}
-	for _, index := range rankCandidates(candidates)[:min(len(candidates), a.Chain.GetListEpoch(draft.slot).GetListLengthLimit())] {
+	proposal := protocol.ListProposal{Slot: pending.slot, Author: pending.author}
+	for _, index := range rankCandidates(candidates)[:min(len(candidates), a.Chain.GetListEpoch(pending.slot).GetListLengthLimit())] {
 		proposal.Transfers = append(proposal.Transfers, candidates[index].Transfer)
 	}
 	err := a.Signer.SignProposal(&proposal, func(signature protocol.Signature) {
 		proposal.Signature = signature
-		isForwarder := func(peer wire.Peer) bool { _, exists := draft.counts[peer]; return exists }
-		a.collections = append(a.collections, startCollection(a.shared, a.verifier, proposal, isForwarder))
+		isForwarder := func(peer wire.Peer) bool { _, exists := pending.counts[peer]; return exists }
+		a.collections = append(a.collections, startCollection(a.componentState, a.verifier, proposal, isForwarder))
 	})
 	if err != nil {
-		a.Logger.Debug("not proposing a list", "slot", draft.slot, "author", draft.author, "reason", err)
+		a.Logger.Debug("not proposing a list", "slot", pending.slot, "author", pending.author, "reason", err)
 	}
 }
 
@@ -207,9 +207,9 @@ func (a *author) handleSignature(sender wire.Peer, message *wire.ListSignature) 
 
 // advanceDrafts starts the proposals whose slot has opened, drops those whose slot has closed, and repeats requests.
 func (a *author) advanceDrafts() {
-	a.drafts = slices.DeleteFunc(a.drafts, func(draft *draft) bool { return draft.slot < a.getFirstOpenSlot() })
-	for _, draft := range a.drafts {
-		a.scheduleProposal(draft)
+	a.pendingProposals = slices.DeleteFunc(a.pendingProposals, func(pending *pendingProposal) bool { return pending.slot < a.getFirstOpenSlot() })
+	for _, pending := range a.pendingProposals {
+		a.scheduleProposal(pending)
 	}
 	a.collections = slices.DeleteFunc(a.collections, func(collection *collection) bool {
 		collection.advance()

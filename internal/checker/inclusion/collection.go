@@ -21,7 +21,7 @@ const (
 
 // collection takes a signed proposal through both quorums of the epoch of its slot. Its times are monotonic.
 type collection struct {
-	*shared
+	*componentState
 	epoch       *membership.Epoch
 	verifier    *aggregator.Verifier
 	proposal    protocol.ListProposal
@@ -39,9 +39,9 @@ type collection struct {
 	isClosed         bool
 }
 
-func startCollection(s *shared, verifier *aggregator.Verifier, proposal protocol.ListProposal, isForwarder func(wire.Peer) bool) *collection {
+func startCollection(s *componentState, verifier *aggregator.Verifier, proposal protocol.ListProposal, isForwarder func(wire.Peer) bool) *collection {
 	startTime, c := s.Loop.Elapsed(), &collection{
-		shared: s, epoch: s.Directory.GetListEpoch(proposal.Slot), verifier: verifier, proposal: proposal, hash: proposal.Hash(),
+		componentState: s, epoch: s.Directory.GetListEpoch(proposal.Slot), verifier: verifier, proposal: proposal, hash: proposal.Hash(),
 		isForwarder: isForwarder, confirmations: map[uint64]*pool.Signatures{},
 	}
 	s.Verifications.MarkValid(verification.ComputeKey(&proposal))

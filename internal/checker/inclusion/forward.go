@@ -20,7 +20,7 @@ const (
 // transfers of each class. A few transfers thus reach each of them, and many are divided among them.
 // The pending table's mutex guards it.
 type forwarder struct {
-	*shared
+	*componentState
 	hasProposal func(proposalKey) bool
 	outbound    map[proposalKey]*outboundState
 }

@@ -50,17 +50,17 @@ type Options struct {
 type Manager struct {
 	*Service
 	// Store holds the verified certified lists.
-	Store  *liststore.Store
-	shared *shared
-	member *member
-	author *author
+	Store          *liststore.Store
+	componentState *componentState
+	member         *member
+	author         *author
 }
 
 // New returns a manager that knows the lists in the signing record.
 func New(options Options) *Manager {
-	s := newShared(options)
-	a := &author{shared: s, verifier: aggregator.NewVerifier(s.Loop, s.Chain, 2), pacer: newPacer(s)}
-	m := &Manager{shared: s, member: newMember(s, a.handleProposal), author: a}
+	s := newComponentState(options)
+	a := &author{componentState: s, verifier: aggregator.NewVerifier(s.Loop, s.Chain, 2), pacer: newPacer(s)}
+	m := &Manager{componentState: s, member: newMember(s, a.handleProposal), author: a}
 	m.Service = newService(s, m.member.hasProposal)
 	m.Store = liststore.New(liststore.Options{
 		Environment: s.Environment, Records: s.Records, OnList: m.member.acceptList, OnConfirmed: m.handleInclusionList,
@@ -79,11 +79,11 @@ func (m *Manager) HandleMessage(sender wire.Peer, message wire.Message) bool {
 	case *wire.ListRequest:
 		m.member.handleListRequest(sender, message)
 	case *wire.MissedDeadline:
-		m.shared.Finality.HandleMissedDeadline(sender, message)
+		m.componentState.Finality.HandleMissedDeadline(sender, message)
 	case *wire.ListNotice:
-		m.shared.fetchList(sender, message.Hash)
+		m.componentState.fetchList(sender, message.Hash)
 	default:
-		return !m.shared.Directory.IsProducer(sender) && m.handleHostMessage(sender, message)
+		return !m.componentState.Directory.IsProducer(sender) && m.handleHostMessage(sender, message)
 	}
 	return true
 }
@@ -91,7 +91,7 @@ func (m *Manager) HandleMessage(sender wire.Peer, message wire.Message) bool {
 func (m *Manager) handleHostMessage(sender wire.Peer, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.ListDemand:
-		m.shared.hold.enable()
+		m.componentState.hold.enable()
 	case *wire.ListForward:
 		m.author.handleForward(sender, message)
 	case *wire.ListProposal:
@@ -102,7 +102,7 @@ func (m *Manager) handleHostMessage(sender wire.Peer, message wire.Message) bool
 		m.author.handleSignature(sender, message)
 	case *wire.ListConfirmed:
 		m.Store.HandleConfirmation(sender, message)
-		m.shared.fetchList(sender, message.ProposalHash)
+		m.componentState.fetchList(sender, message.ProposalHash)
 	case *wire.ReceiptAnswer:
 		m.receipts.handleAnswer(sender, message)
 	default:
@@ -112,8 +112,8 @@ func (m *Manager) handleHostMessage(sender wire.Peer, message wire.Message) bool
 }
 
 func (m *Manager) handleInclusionList(list *protocol.InclusionList) {
-	ids := protocol.ComputeTransferIDs(m.shared.Chain.ID, list.Proposal.Transfers)
-	m.shared.markListed(list, ids)
+	ids := protocol.ComputeTransferIDs(m.componentState.Chain.ID, list.Proposal.Transfers)
+	m.componentState.markListed(list, ids)
 	m.author.dropCandidates(ids)
 	m.pending.offerList(list, ids)
 }
@@ -121,8 +121,8 @@ func (m *Manager) handleInclusionList(list *protocol.InclusionList) {
 // HandleCertificate takes every verified certificate.
 func (m *Manager) HandleCertificate(certificate *protocol.Certificate) {
 	m.Store.HandleCertificate(certificate)
-	if number := certificate.Header.Number; number > m.shared.finalNumber {
-		m.shared.setFinalNumber(number)
+	if number := certificate.Header.Number; number > m.componentState.finalNumber {
+		m.componentState.setFinalNumber(number)
 		m.member.handleFinal()
 		m.author.pacer.forgetExpiredProposals()
 		m.author.advanceDrafts()
@@ -140,13 +140,15 @@ func (m *Manager) Tick() {
 	m.advanceTransfers()
 	hasUnlisted := m.CountUnlisted() > 0
 	if hasUnlisted {
-		m.shared.announceDemand()
+		m.componentState.announceDemand()
 	}
 	// Producers may withhold certificates from a host, and lists must not depend on them.
 	if hasUnlisted || m.author.isBusy() {
-		m.shared.Network.Send(&wire.FinalRequest{}, m.shared.SampleHosts(polledHostCount)...)
+		m.componentState.Network.Send(&wire.FinalRequest{}, m.componentState.SampleHosts(polledHostCount)...)
 	}
 }
 
 // GetHoldDelay returns how much longer the host must wait before it votes on number, whose parent it knows to be final.
-func (m *Manager) GetHoldDelay(number uint64) time.Duration { return m.shared.hold.getDelay(number) }
+func (m *Manager) GetHoldDelay(number uint64) time.Duration {
+	return m.componentState.hold.getDelay(number)
+}

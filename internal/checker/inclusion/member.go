@@ -22,7 +22,7 @@ const (
 
 // member acknowledges proposals and confirms certified lists.
 type member struct {
-	*shared
+	*componentState
 	proposals map[proposalKey]*proposalState
 	lists     map[protocol.Hash]*listState
 	deferred  deferredQueue
@@ -54,10 +54,10 @@ type signatureState struct {
 	route wire.SumRoute
 }
 
-func newMember(s *shared, onOpenProposal func(*protocol.ListProposal, bool)) *member {
+func newMember(s *componentState, onOpenProposal func(*protocol.ListProposal, bool)) *member {
 	return &member{
 		onOpenProposal: onOpenProposal,
-		shared:         s, proposals: map[proposalKey]*proposalState{}, lists: map[protocol.Hash]*listState{},
+		componentState: s, proposals: map[proposalKey]*proposalState{}, lists: map[protocol.Hash]*listState{},
 		deferred: deferredQueue{Environment: s.Environment, counts: map[wire.Peer]int{}},
 	}
 }
@@ -222,7 +222,7 @@ func (m *member) confirmList(sender wire.Peer, request *wire.ConfirmationRequest
 }
 
 // isAnchorAllowed also requires a deadline within the list's epoch, because the next pool enforces none of its lists.
-func (s *shared) isAnchorAllowed(slot, anchor uint64) bool {
+func (s *componentState) isAnchorAllowed(slot, anchor uint64) bool {
 	return s.Chain.CheckAnchor(slot, anchor) == nil && s.Chain.CanResolveList(slot, anchor+protocol.ListDeadlineOffset)
 }
 

@@ -34,7 +34,7 @@ const (
 
 // pacer decides when an author proposes.
 type pacer struct {
-	*shared
+	*componentState
 	// proposed is keyed by transaction ID.
 	proposed map[protocol.Hash]proposedTransfer
 }
@@ -45,8 +45,8 @@ type proposedTransfer struct {
 	firstTime time.Duration
 }
 
-func newPacer(s *shared) *pacer {
-	return &pacer{shared: s, proposed: map[protocol.Hash]proposedTransfer{}}
+func newPacer(s *componentState) *pacer {
+	return &pacer{componentState: s, proposed: map[protocol.Hash]proposedTransfer{}}
 }
 
 func (p *pacer) recordProposal(proposal *protocol.ListProposal, isCertified bool) {
@@ -114,7 +114,7 @@ func (p *pacer) getSpacing(candidates []*candidate) time.Duration {
 }
 
 // isCongested reports whether acknowledgements are late for proposals that are spacing apart.
-func (s *shared) isCongested(spacing time.Duration) bool {
+func (s *componentState) isCongested(spacing time.Duration) bool {
 	return time.Duration(len(s.uncertified))*spacing >= maxAcknowledgementTime
 }
 

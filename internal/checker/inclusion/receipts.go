@@ -32,7 +32,7 @@ const (
 
 // receiptFinder obtains the receipts and account proofs of listed transfers from the hosts that verified their buckets.
 type receiptFinder struct {
-	*shared
+	*componentState
 	pending        *pendingTable
 	nextLookupTime time.Duration
 	// lookupNumber is the final number at the latest call of lookUpReceipts that was due.

@@ -19,7 +19,7 @@ const (
 
 // Service takes wallets' transfers to their lists and receipts. Its exported methods are safe for concurrent use.
 type Service struct {
-	*shared
+	*componentState
 	pending       *pendingTable
 	forwarder     *forwarder
 	receipts      *receiptFinder
@@ -28,11 +28,11 @@ type Service struct {
 	withdrawals [classCount]withdrawalSeries
 }
 
-func newService(s *shared, hasProposal func(proposalKey) bool) *Service {
+func newService(s *componentState, hasProposal func(proposalKey) bool) *Service {
 	pending := newPendingTable(s.MaxPendingTransfers)
 	return &Service{
-		shared: s, pending: pending, receipts: &receiptFinder{shared: s, pending: pending},
-		forwarder: &forwarder{shared: s, hasProposal: hasProposal, outbound: map[proposalKey]*outboundState{}},
+		componentState: s, pending: pending, receipts: &receiptFinder{componentState: s, pending: pending},
+		forwarder: &forwarder{componentState: s, hasProposal: hasProposal, outbound: map[proposalKey]*outboundState{}},
 	}
 }
 

@@ -14,7 +14,7 @@ type processingSample struct{ duration, endTime time.Duration }
 
 // getStepTime returns the time to allow until most hosts have handled one of a list's broadcasts. It grows with the
 // pool, and while this host is slow: the others then probably are too (journal/list-cost.md).
-func (s *shared) getStepTime() time.Duration {
+func (s *componentState) getStepTime() time.Duration {
 	stepTime := s.GetBroadcastTime()
 	if s.Loop.Elapsed()-s.processing.endTime < processingLifetime {
 		stepTime = max(stepTime, min(newSpacing+2*s.processing.duration, maxStepTime))

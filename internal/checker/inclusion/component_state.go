@@ -29,8 +29,8 @@ type proposalKey struct {
 	author uint32
 }
 
-// shared is the state that all roles use.
-type shared struct {
+// componentState is the state that all roles use.
+type componentState struct {
 	Options
 	finalNumber uint64
 	store       *liststore.Store
@@ -45,9 +45,9 @@ type shared struct {
 	processing                  processingSample
 }
 
-func newShared(options Options) *shared {
+func newComponentState(options Options) *componentState {
 	finalNumber := options.Finality.GetHead().Header.Number
-	return &shared{
+	return &componentState{
 		Options: options, finalNumber: finalNumber, funds: newFundsVerifier(options.Chain, options.Finality),
 		hold:        &hold{Environment: options.Environment, isAlwaysEnabled: options.AlwaysHold, startNumber: finalNumber},
 		authorCache: verification.NewCache[uint64, []uint32](cachedSlotCount), listed: map[protocol.Hash]*protocol.InclusionList{},
@@ -55,13 +55,13 @@ func newShared(options Options) *shared {
 	}
 }
 
-func (s *shared) setFinalNumber(number uint64) {
+func (s *componentState) setFinalNumber(number uint64) {
 	s.finalNumber = number
 	s.hold.recordFinal(number)
 	maps.DeleteFunc(s.listed, func(_ protocol.Hash, list *protocol.InclusionList) bool { return list.Deadline() < number })
 }
 
-func (s *shared) markListed(list *protocol.InclusionList, ids []protocol.Hash) {
+func (s *componentState) markListed(list *protocol.InclusionList, ids []protocol.Hash) {
 	for _, id := range ids {
 		if earlier := s.listed[id]; earlier == nil || earlier.Anchor < list.Anchor {
 			s.listed[id] = list
@@ -70,16 +70,16 @@ func (s *shared) markListed(list *protocol.InclusionList, ids []protocol.Hash) {
 }
 
 // getFirstOpenSlot returns the lowest slot whose authors may still propose.
-func (s *shared) getFirstOpenSlot() uint64 {
+func (s *componentState) getFirstOpenSlot() uint64 {
 	return s.finalNumber - min(s.finalNumber, s.GetCurrentEpoch().GetOpenSlotCount()-1)
 }
 
 // isPastCutoff reports whether a pool quorum has voted beyond the window of slot, so that it acknowledges no more proposals.
-func (s *shared) isPastCutoff(slot uint64) bool {
+func (s *componentState) isPastCutoff(slot uint64) bool {
 	return slot < s.finalNumber && s.finalNumber-slot > s.Chain.GetListEpoch(slot).GetListWindow()
 }
 
-func (s *shared) getAuthors(slot uint64) []uint32 {
+func (s *componentState) getAuthors(slot uint64) []uint32 {
 	authors, exists := s.authorCache.Get(slot)
 	if !exists {
 		authors = s.Chain.SampleAuthors(slot)
@@ -88,26 +88,26 @@ func (s *shared) getAuthors(slot uint64) []uint32 {
 	return authors
 }
 
-func (s *shared) getAuthorPeer(slot uint64, author uint32) wire.Peer {
+func (s *componentState) getAuthorPeer(slot uint64, author uint32) wire.Peer {
 	return s.Directory.GetListEpoch(slot).FindCheckerPeer(author)
 }
 
 // reply sends message within the budget of peer, whose own message has prompted it.
-func (s *shared) reply(message wire.Message, peer wire.Peer) {
+func (s *componentState) reply(message wire.Message, peer wire.Peer) {
 	if s.Replies.Allow(peer) {
 		s.SendOrDeliver(message, peer)
 	}
 }
 
 // fetchList asks peer for a certified list that it has named, unless the host has it.
-func (s *shared) fetchList(peer wire.Peer, hash protocol.Hash) {
+func (s *componentState) fetchList(peer wire.Peer, hash protocol.Hash) {
 	if s.store.GetCertifiedList(hash) == nil {
 		s.fetchFrom(peer, &wire.ListRequest{Hashes: protocol.ListSet{hash}})
 	}
 }
 
 // fetchCertificate asks peer for its latest certificate, unless the host knows number to be final.
-func (s *shared) fetchCertificate(peer wire.Peer, number uint64) {
+func (s *componentState) fetchCertificate(peer wire.Peer, number uint64) {
 	if number > s.finalNumber {
 		s.fetchFrom(peer, &wire.FinalRequest{})
 	}
@@ -115,7 +115,7 @@ func (s *shared) fetchCertificate(peer wire.Peer, number uint64) {
 
 // fetchFrom sends request to peer, which may have prompted the same one in every host. So in a large pool, a leaf
 // asks its uplinks, and only in some cases peer.
-func (s *shared) fetchFrom(peer wire.Peer, request wire.Message) {
+func (s *componentState) fetchFrom(peer wire.Peer, request wire.Message) {
 	if !s.Overlay.IsLeaf(s.Self) || s.Random.IntN(len(s.GetCurrentEpoch().Hosts)) < maxFetchingLeafCount {
 		s.reply(request, peer)
 	} else if s.Replies.Allow(peer) {
@@ -124,7 +124,7 @@ func (s *shared) fetchFrom(peer wire.Peer, request wire.Message) {
 }
 
 // announceDemand enables the hold on every host.
-func (s *shared) announceDemand() {
+func (s *componentState) announceDemand() {
 	if s.Loop.Elapsed() >= s.nextDemandTime {
 		s.demandDelay = min(max(2*s.demandDelay, demandInterval), maxDemandInterval)
 		s.nextDemandTime = s.Loop.Elapsed() + s.demandDelay
@@ -132,6 +132,6 @@ func (s *shared) announceDemand() {
 	}
 }
 
-func (s *shared) postponeDemand() {
+func (s *componentState) postponeDemand() {
 	s.nextDemandTime, s.demandDelay = s.Loop.Elapsed()+demandInterval, 0
 }
