@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/node"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -74,6 +75,13 @@ func TestOperatorsMigrateAChainOfVersion1ThatItsReleaseHasStopped(t *testing.T) 
 	for _, configFlag := range []string{producerFlag, hostFlag} {
 		killUntilComplete(t, strings.Fields("migrate --plan plan.json"+configFlag)...)
 	}
+	process, manifest := startDevnet(t, "network", "--gateways", "1")
+	gateway, oldReceipt := client.NewEndpoint(manifest.Nodes[2].APIURL, nil), readReceipt(t, "receipt.bin")
+	waitUntil(t, "a new gateway serves a transfer of version 1", func() bool {
+		transaction, err := gateway.GetTransaction(t.Context(), oldReceipt.Proof.Transfer.ComputeID(oldReceipt.Certificate.Header.ChainID), 0)
+		return err == nil && transaction.Status == api.StatusExecuted
+	})
+	process.terminate(t)
 	checkResumedNetwork(t)
 }
 
