@@ -11,7 +11,7 @@ A chain must reach an agreed last number before it migrates, so some binary must
 | Release 0.3.0 finishes every old chain, and this one runs only version 3 | The goal. See [what version 2 still needs](#what-version-2-still-needs) |
 | **Release 0.3.0 finishes a chain of version 1** | Chosen. Only release 0.1 created one by default. 0.3.0 opens its data, and has `checker record stop --number`, which 0.1 lacks |
 
-The order of the steps is unchanged, so `migrate plan` still checks the consents before any host stops. Package `protocol` and gateways keep the old rules.
+The order of the steps is unchanged, so `migrate plan` still checks the consents before any host stops. Package `protocol` keeps the old rules, so every node still serves and verifies old blocks.
 
 ## A refusal must come before the lock
 
@@ -19,6 +19,7 @@ Locking a data directory converts it, and 0.3.0 then refuses it. If this release
 `node.CheckChainVersion` therefore runs before the lock in a start, in each `checker record` command, and in `producer export` and `restore`. `migrate sign` and `migrate plan` convert nothing.
 
 The first version let `record export` pass, as harmless. A fixture showed that the host then gives no stop statement, and that no release can import the export again.
+It also let gateways start. One that was upgraded first converted its data and then stalled, because `Final` has gained a field since 0.3.0. The changelog now says to upgrade gateways with the other nodes.
 
 ## Devnets
 

@@ -62,11 +62,16 @@ func requireUnchangedData(t *testing.T, action func()) {
 
 func TestOperatorsMigrateAChainOfVersion1ThatItsReleaseHasStopped(t *testing.T) {
 	t.Chdir(extractArchive(t, version1Archive))
+	_, chain, err := genesis.Load("network/genesis.json")
+	requireSuccess(t, err)
+	requireSuccess(t, os.Mkdir("gateway", 0o700))
+	requireSuccess(t, os.Link("network/genesis.json", "gateway/genesis.json"))
 	requireUnchangedData(t, func() {
 		for _, command := range []string{
 			"producer" + producerFlag, "checker" + hostFlag, "checker record stop --permanently --dir statements" + hostFlag,
 			"checker record create --accept-double-signing-risk" + hostFlag, "checker record import expected/record.json" + hostFlag,
 			"checker record export" + hostFlag, "producer export --dir export" + producerFlag,
+			"gateway --data-dir gateway --upstreams http://127.0.0.1:1 --genesis-hash " + chain.ID.String(),
 		} {
 			requireRefusal(t, "has protocol version 1", strings.Fields(command)...)
 		}
@@ -78,7 +83,7 @@ func TestOperatorsMigrateAChainOfVersion1ThatItsReleaseHasStopped(t *testing.T) 
 	process, manifest := startDevnet(t, "network", "--gateways", "1")
 	gateway, oldReceipt := client.NewEndpoint(manifest.Nodes[2].APIURL, nil), readReceipt(t, "receipt.bin")
 	waitUntil(t, "a new gateway serves a transfer of version 1", func() bool {
-		transaction, err := gateway.GetTransaction(t.Context(), oldReceipt.Proof.Transfer.ComputeID(oldReceipt.Certificate.Header.ChainID), 0)
+		transaction, err := gateway.GetTransaction(t.Context(), oldReceipt.Proof.Transfer.ComputeID(chain.ID), 0)
 		return err == nil && transaction.Status == api.StatusExecuted
 	})
 	process.terminate(t)

@@ -17,7 +17,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// CheckChainVersion returns an error if producers and hosts cannot run chain. Call it before locking a data directory:
+// CheckChainVersion returns an error if no node can run chain. Call it before locking a data directory:
 // that converts the directory, and the chain needs release 0.3.0 to reach its last number.
 func CheckChainVersion(chain *protocol.Chain) error {
 	if chain.GetLatestEpoch().GetVersion() > 1 {

@@ -70,7 +70,10 @@ func newProcess(ctx context.Context, role api.Role, configuration *config.Config
 	if role == api.RoleGateway {
 		p.Member, err = loadGatewayMember(ctx, configuration, logger)
 	} else if p.Member, err = loadMember(ctx, configuration, role, configuration.Leaf.Seeds, logger); err == nil {
-		p.name, err = p.Keys.Name, CheckChainVersion(p.Chain)
+		p.name = p.Keys.Name
+	}
+	if err == nil {
+		err = CheckChainVersion(p.Chain)
 	}
 	p.logger = logger.With("node", p.name)
 	return p, err
