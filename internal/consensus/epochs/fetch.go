@@ -1,10 +1,10 @@
 package epochs
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"time"
 
-	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -37,14 +37,15 @@ func (f *Follower) handleStoredUpdate(sender wire.Peer, answer *wire.StoredUpdat
 	if latest.State == nil || f.findMissingUpdate(hash) == nil {
 		return
 	}
+	// Every holder sends the same answer, and only the check of the first sets state.
 	var state *protocol.EpochState
-	f.Verify(sender, verification.Key{}, func() (err error) {
+	f.Verify(sender, sha256.Sum256(wire.Encode(answer)), func() (err error) {
 		if state, err = protocol.ComputeNextEpoch(latest.Chain, &latest.State.Table, &answer.Update); err == nil && state.Record.Hash() != hash {
 			err = fmt.Errorf("the update results in epoch %s, expected %s", state.Record.Hash(), hash)
 		}
 		return err
 	}, func() {
-		if f.findMissingUpdate(hash) == nil {
+		if state == nil || f.findMissingUpdate(hash) == nil {
 			return
 		}
 		f.Write(func() error { return f.Store.PutUpdate(hash, &answer.Update) }, func() {

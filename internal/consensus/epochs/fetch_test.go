@@ -91,3 +91,38 @@ func TestStoredUpdateOfAnotherEpochOrFromAHostIsRefused(t *testing.T) {
 	f.scheduler.RunFor(time.Second)
 	f.requireAnnounceable(n, &approved.Record, false)
 }
+
+// countingScheme counts the verifications of pool signatures.
+type countingScheme struct {
+	protocol.Scheme
+	count *int
+}
+
+func (s countingScheme) VerifyCheckers(point protocol.Point, groups ...protocol.SignerGroup) bool {
+	*s.count++
+	return s.Scheme.VerifyCheckers(point, groups...)
+}
+
+// Every other producer answers a request. The first answer has the same update under another approved hash, which must not fail theirs.
+func TestEqualStoredUpdatesAreCheckedOnce(t *testing.T) {
+	f, checkCount := newFixture(t, 60), 0
+	f.First.Chain = f.First.Chain.WrapSchemes(func(scheme protocol.Scheme) protocol.Scheme { return countingScheme{scheme, &checkCount} })
+	n, update := f.startNode(producer, storage.NewMemoryDatabase()), f.NewUpdate()
+	other := *update
+	other.TimestampMS++
+	approved, otherApproved := f.newApprovedEpoch(update, 31), f.newApprovedEpoch(&other, 31)
+	f.followChain(n, producer+1)
+	n.HandleApprovedEpoch(producer+1, approved)
+	n.HandleApprovedEpoch(producer+1, otherApproved)
+	f.scheduler.RunFor(time.Second)
+
+	checkCount = 0
+	n.HandleMessage(producer+1, &wire.StoredUpdate{EpochHash: otherApproved.Record.Hash(), Update: *update})
+	for _, sender := range []wire.Peer{producer + 2, producer + 3, producer + 2} {
+		n.HandleMessage(sender, &wire.StoredUpdate{EpochHash: approved.Record.Hash(), Update: *update})
+	}
+	f.scheduler.RunFor(time.Second)
+	if f.requireAnnounceable(n, &approved.Record, true); checkCount != 2 {
+		t.Errorf("the snapshot's certificate was verified %d times, expected once for each of 2 distinct answers", checkCount)
+	}
+}
