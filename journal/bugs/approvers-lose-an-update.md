@@ -25,3 +25,13 @@ If no honest producer has an approved update, none announces it, and the next ho
 So the simulated adversary serves the table after healing, and only if no honest host holds it or its update.
 
 **Checks.** `TestAnnouncedBondTableHasAnHonestHolder` is the model. In the simulation, the planted bug `prevote_without_the_update` fails 2 of the first 64 seeds, and 250 seeds pass with the rule.
+
+**On real processes**, with a temporary scenario of 8 producers, epochs of 4 s and blocks of 250 ms, one run each. Two honest producers and 30% of the stake were then wiped, and stayed down for six epochs.
+
+| Fault | Result | Longest gap |
+|---|---|---|
+| Two producers send their updates only to hosts, and answer requests with another update | None of those was announced, and the next honest turn replaced them | 454 ms |
+| They also send them to one honest producer | The others fetched them | 338 ms |
+| No producer receives another's proposal | Every update was fetched | 294 ms |
+
+Every holder answers a request, so a producer computed one update up to seven times at once. Equal answers now share one check.

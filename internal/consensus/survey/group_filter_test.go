@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -37,4 +38,14 @@ func TestLargeRoundSendsARequesterWithAQuorumOnlyUnknownHeadersAndLists(t *testi
 			t.Errorf("%s: the groups are %s, expected %s", c.name, actual, c.expected)
 		}
 	}
+}
+
+// The filter cannot tell a list that does not exist from one that only its signer holds (journal/queries-of-every-leaf.md).
+func TestKnownBugAnswerThatNamesANonexistentListReachesEveryRequester(t *testing.T) {
+	groups := []wire.SurveyGroup{{Hosts: protocol.Bitmap{1}, Claims: wire.RecoveryAnswer{Confirmed: []wire.ListReference{{Hash: protocol.Hash{1}}}}}}
+	var violation error
+	if selected := newGroupFilter(groups, nil, 20_000).selectGroups(&wire.SurveyRequest{HasQuorum: true}); len(selected) > 0 {
+		violation = fmt.Errorf("each of 20000 requesters with a quorum gets %d groups for one host's claim, expected none", len(selected))
+	}
+	knownbug.ExpectFailure(t, violation)
 }
