@@ -33,10 +33,11 @@ The **step time** is 125 ms with up to 250 leaves and 375 ms from 750 on. If it 
 | Rule | Cost |
 |---|---|
 | No author repeats a transfer for five step times after its first proposal | An author that proposes and stalls adds that time, 0.6 to 1.9 s on a healthy host, once in 16 s |
-| From 4 s after the first proposal on, repetitions are 1 s apart | The same for each further stall |
+| From 4 s after the first proposal on, repetitions are eight step times apart, besides each slot's first author | A block interval for each further stall, or in a halt 1 to 3 s |
 | Turns are at least a step time apart, unless the lists are full | A silent author costs that much |
 | A request is repeated after at least two step times, and not within 150 ms after the verified answers have grown by 1/32 of the pool | Dishonest mesh hosts can stretch a round to 3 s, by delivering most of a quorum slowly |
 | The first repetition takes direct answers only from up to 64 leaves | A pool of up to 512 leaves without an honest pinned host may need a third round |
+| An author never takes direct answers from over 512 leaves | None within a list's window, which the sixth round missed |
 | An anchor that a third of the stake has confirmed gets one repetition | One round, if over a third refuses it |
 | If the pinned hosts supplied most acknowledgements, they are asked first for the confirmations | None |
 | The fallback's timer starts at the parent's certificate. It waits for twice the time in which this block's aggregates covered half of the leaves, or until then for a quarter of the longest [retry delay](cold-start.md) | If over half of 2,000 leaves have faulty hosts or are down, the first fallback takes 2 s |
@@ -69,5 +70,6 @@ That last case took over 3 s before, and 2.79 s without the rule for the confirm
 
 ## Limits
 
-**A pool without the CPU time for one list a second still collapses.** Its lists miss their window, and their transfers are repeated once a second for as long as a wallet waits.
+**A pool without the CPU time for one list a second still collapses.** Its lists miss their window, and their transfers are repeated with each block. With 120 hosts at 100 times their CPU time, 8 transfers took 1.9 to over 10 s, and finality 11 s.
+It was below 1 s again after 5 blocks, and after 8 while late repetitions were 1 s apart. At 130 times it was 1.5 s after 20 s, against 16 s.
 Three networks of 208 processes, each on 10 virtual cores of which the hypervisor took about 40%, formed 3 of 10 lists with the new rules, and finality reached 5 to 16 s.

@@ -103,4 +103,4 @@ At 2% of a core each, 1,500 leaves alone need 30 cores, and 1,000 need 20. Wheth
 | Request | Each round names an uplink position: an unpinned one, then the pinned one, and so on in turn. Each leaf sends its signature to that uplink |
 | Sum | The uplink verifies and adds up the signatures that the collector lacks |
 | Check | The collector accepts only an uplink's own leaves, and verifies each sum. A later round's sum replaces one that it overlaps |
-| Fallback | A first repetition for at most 64 leaves, a later one for 512, every sixth round, and a repeated survey take the hosts' own [routed](../docs/leaf-hosts.md#routing) answers |
+| Fallback | A first repetition for at most 64 leaves, a later one for 512, every sixth round of an approval or survey, and a repeated survey take the hosts' own [routed](../docs/leaf-hosts.md#routing) answers |

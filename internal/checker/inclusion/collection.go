@@ -49,7 +49,7 @@ func startCollection(s *componentState, verifier *aggregator.Verifier, proposal 
 		c.announceCertified(quorum, s.Loop.Elapsed()-startTime)
 	})
 	c.requests = s.CollectSignatures(pool.SignatureQuery{
-		Epoch: c.epoch, GetTally: func() *pool.Signatures { return c.acknowledgements }, Backoff: c.getBackoff(),
+		Epoch: c.epoch, GetTally: func() *pool.Signatures { return c.acknowledgements }, Backoff: c.getBackoff(), IsCollectorSmall: true,
 		BuildRequest: func(route wire.SumRoute) wire.Message { return &wire.ListProposal{Proposal: c.proposal, Route: route} },
 	})
 	c.advance()
@@ -84,7 +84,7 @@ func (c *collection) announceCertified(quorum protocol.QuorumSignature, acknowle
 		delay += min(max(acknowledgementDuration/2, minSpreadDelay), maxSpreadDelay)
 	}
 	c.acknowledgements, c.requests = nil, c.CollectSignatures(pool.SignatureQuery{
-		Epoch: c.epoch, GetTally: c.openConfirmations, Previous: c.acknowledgements, StartTime: c.Loop.Elapsed() + delay, Backoff: c.getBackoff(),
+		Epoch: c.epoch, GetTally: c.openConfirmations, Previous: c.acknowledgements, StartTime: c.Loop.Elapsed() + delay, Backoff: c.getBackoff(), IsCollectorSmall: true,
 		BuildRequest: func(route wire.SumRoute) wire.Message {
 			return &wire.ConfirmationRequest{ProposalHash: c.hash, Anchor: c.anchor, Route: route}
 		},

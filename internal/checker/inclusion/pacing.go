@@ -25,9 +25,10 @@ const (
 	// Only the first has, so dishonest authors can add that time only once in proposedLifetime (journal/list-cost.md).
 	graceStepCount   = 5
 	proposedLifetime = 16 * time.Second
-	// overdueSpacing applies to the repetitions from overdueAge after the first proposal on.
-	overdueSpacing = 16 * fullSpacing
-	overdueAge     = 4 * time.Second
+	// From overdueAge after the first proposal on, repetitions are overdueStepCount step times apart. Each slot's first
+	// author still has its turn, so their rate follows that of the blocks down.
+	overdueStepCount = 8
+	overdueAge       = 4 * time.Second
 	// firstTurnDelay lets other hosts learn that the slot is final.
 	firstTurnDelay = fullSpacing / 4
 )
@@ -97,6 +98,7 @@ func (p *pacer) isTurnNeeded(candidates []*candidate) bool {
 
 func (p *pacer) getSpacing(candidates []*candidate) time.Duration {
 	epoch, counts, spacing := p.GetCurrentEpoch(), p.countCandidates(candidates), repeatSpacing
+	stepTime := p.getStepTime().Truncate(newSpacing) // Rounding keeps the authors in phase.
 	switch {
 	// The lists of a flood keep up with it only at the full rate.
 	case 2*counts.newCount > epoch.GetListLengthLimit():
@@ -104,10 +106,10 @@ func (p *pacer) getSpacing(candidates []*candidate) time.Duration {
 	case counts.newCount > 0:
 		spacing = newSpacing
 	case counts.repeatedCount == 0 && counts.overdueCount > 0:
-		return overdueSpacing
+		return overdueStepCount * stepTime
 	}
-	// An author that has not yet verified the previous one's proposal would duplicate it. Rounding keeps the authors in phase.
-	if spacing = max(spacing, p.getStepTime().Truncate(newSpacing)); p.isCongested(spacing) {
+	// An author that has not yet verified the previous one's proposal would duplicate it.
+	if spacing = max(spacing, stepTime); p.isCongested(spacing) {
 		return max(spacing, congestedSpacing)
 	}
 	return spacing

@@ -211,6 +211,8 @@ type SignatureQuery struct {
 	Backoff      Backoff
 	// Previous, if not nil, is the collector's tally of a moment ago. If the pinned hosts supplied most of that, they are asked first.
 	Previous *Signatures
+	// IsCollectorSmall skips the rounds in which any count of leaves answers directly. It is for a collector that may be a leaf.
+	IsCollectorSmall bool
 }
 
 // CollectSignatures is CollectQuorum in which mesh hosts add up the answers of their leaves. The owner adds the direct
@@ -225,6 +227,9 @@ func (m *Messenger) CollectSignatures(query SignatureQuery) *Collection {
 		Epoch: query.Epoch, StartTime: query.StartTime, Backoff: query.Backoff, IsMissing: func(host int) bool { return tally.IsMissing(host) },
 		CountStake: func() int { return tally.CountVerified() },
 		BuildRequest: func() wire.Message {
+			if query.IsCollectorSmall && attemptCount%directAttemptPeriod == directAttemptPeriod-1 {
+				attemptCount += 2 // The next odd attempt, which uses the pinned hosts.
+			}
 			tally = query.GetTally()
 			route := tally.startRound(m, attemptCount)
 			attemptCount++

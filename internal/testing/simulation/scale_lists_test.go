@@ -2,9 +2,12 @@ package simulation
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 )
 
 var (
@@ -13,18 +16,14 @@ var (
 )
 
 // startDenseRun returns a network whose leaves have attached, and are then slowed as if they shared their cores.
-func startDenseRun(t *testing.T) *scaleRun {
+func startDenseRun(t *testing.T, meanSlowdown int) *scaleRun {
 	r := &scaleRun{scaleNetwork: newScaleNetwork(*denseHostsFlag, hostsWhole), T: t}
 	r.waitForBlock(30*time.Second, "from the last first start to a final block")
 	r.scheduler.RunFor(3 * time.Second)
-	r.setLeafSlowdown(*denseSlowdownFlag)
-	return r
-}
-
-func (r *scaleRun) setLeafSlowdown(meanFactor int) {
 	for _, p := range r.processes[r.meshSize:] {
-		p.slowdown = meanFactor/2 + r.scheduler.Random().IntN(meanFactor)
+		p.slowdown = meanSlowdown/2 + r.scheduler.Random().IntN(meanSlowdown)
 	}
+	return r
 }
 
 // logPeriodCost logs the CPU time, messages and finality of the simulated time that run takes.
@@ -78,10 +77,21 @@ func (r *scaleRun) requestListsPeriodically(count int, timeout time.Duration) (d
 func TestSlowLeavesFormAListEveryTwoSeconds(t *testing.T) {
 	const listCount, limit = 4, 3 * time.Second
 	t.Parallel()
-	r := startDenseRun(t)
+	r := startDenseRun(t, *denseSlowdownFlag)
 	r.logPeriodCost("with lists", func() {
 		if durations := r.requestListsPeriodically(listCount, 2*limit); slices.Max(durations) > limit {
 			t.Errorf("the lists took %v, expected at most %s", durations, limit)
 		}
 	})
+}
+
+// These leaves have the CPU time for the blocks and one list every 2 s, but not for the repetitions of a late list.
+func TestKnownBugRepeatedListsOverloadLeavesWithLittleSpareCPU(t *testing.T) {
+	const meanSlowdown, listCount, limit = 110, 3, 3 * time.Second
+	t.Parallel()
+	var violation error
+	if durations := startDenseRun(t, meanSlowdown).requestListsPeriodically(listCount, limit); slices.Max(durations) >= limit {
+		violation = fmt.Errorf("the lists took %v or longer, expected less than %s", durations, limit)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
