@@ -49,3 +49,7 @@ The chosen rule corrects each of these, and gives up most of the model's gain un
 | Hosts that carry 41,000/s behind fast producers, flooded for 30 s | Longest gap between blocks 3.7 s; 6.4 s | **7.9 s; 15.9 s** |
 
 The last row is the cost of a limit that the hosts cannot carry: the first blocks of a flood are long, and their backlog drains slowly.
+
+One pair of real runs checked the chosen rule: 3 producers with `GOMAXPROCS=8` and one host on 32 cores without AVX-512, and 200,000/s for 15 s, which is about twice their capacity.
+Of 3 million transfers, 1.95 million had a receipt within 8 s at 68457867, and 1.87 million afterwards, with the other changes of that day and 18 s of CPU time withheld by the hypervisor.
+The longest gaps between blocks were 1.9 and 2.1 s. So it does not collapse there. Its gain on machines that carry the load is known only from the model.

@@ -81,3 +81,23 @@ The loss at 120,000/s with 100 ms blocks is still unexplained. The repeated look
 
 A request costs more than a signature check, so a busy client should batch. Four verification workers accept 31,000 to 38,000 transfers/s in single requests, and 161,000 in requests of 50
 (`go test ./internal/serving/httpserver -run xxx -bench Submit -cpu 16` on a shared 32-core machine, without a mempool).
+
+## Allocation, the mempool's lock and catching up
+
+A heap profile of 2 producers at 80,000/s showed 6,700 to 7,200 bytes a transfer. The largest parts were receipts for half of the transfers (1,000), payloads (600), change sets (560) and the growth of the execution's scratch memory (400).
+In a profile at 200,000/s, the mempool's lock was held for about 60% of the time. Half of the releases ran in admission, between a commit and its `Finalize`, without a prefetch.
+
+| Change | Alone |
+|---|---|
+| A commit passes its change set's memory to later blocks, and paths are allocated at their expected size | `BenchmarkExecuteOnUncommittedParent` with 200,000 transfers: 338 MB a block against 243, and 1,113 against 676 for the first. The time is unchanged: 167, 193 and 192 ms against 171, 192 and 184 |
+| A queue holds its nonces, and admission prefetches what it releases | `BenchmarkBlock` admits in 1,632, 1,699 and 1,851 ns against 1,545, 1,815 and 1,714, so no gain is established. That benchmark has one goroutine, on a Xeon with one large cache |
+| A node that lacks 2 million transfers takes a snapshot | With 2.7 million missing at 30,000/s, a wiped producer followed the chain after 2 s and was ready after 16. With 1.1 million, which it executed, that took 5 and 8 s |
+
+| Not built | Reason |
+|---|---|
+| A heap that is made resident at the start | It was written and dropped, because touching the memory beforehand gained nothing on separate machines. [The block limit](declared-capacity.md) made a first load slow |
+| Pools for payloads and messages | The relay and the send queues hold them for an unknown time. Collection takes 6% of a producer's CPU time |
+| Readiness before the retained history is fetched | Replacing disks one after another could then lose blocks |
+
+On 32 idle cores without AVX-512, 8 producers and 8 hosts at 60,000/s for 30 s finalized 48,863 a second at 68457867, with 176,399 refused or late and a producer of 2,879 MB.
+With every change of that day all were final, with a p99 of 1,960 ms and 1,821 MB. That is one run each, near the machine's capacity, where one late block starts an overload. The older commit also ran first, on memory that was never used.
