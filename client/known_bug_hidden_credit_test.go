@@ -12,7 +12,7 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// The transfer changes neither the recipient's balance nor its nonce, which are all that a proof has of the account.
+// The transfer does not change the recipient's leaf, and the endpoints falsely claim to cover its block.
 func TestKnownBugCompleteStatementLacksAnOmittedFailedIncomingTransfer(t *testing.T) {
 	virtualnet.Run(t, func(t *testing.T) {
 		f := newFixture(t)
@@ -21,7 +21,7 @@ func TestKnownBugCompleteStatementLacksAnOmittedFailedIncomingTransfer(t *testin
 		statement, err := f.openClient().GetStatement(f.ctx, merchant, client.StatementOptions{})
 		f.requireSuccess(err)
 		var violation error
-		if statement.IsComplete && len(statement.Entries) != 2 {
+		if statement.IsComplete && statement.FirstServedNumber == 0 && len(statement.Entries) != 2 {
 			violation = fmt.Errorf("the complete statement has %d entries, expected 2", len(statement.Entries))
 		}
 		knownbug.ExpectFailure(t, violation)

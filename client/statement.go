@@ -27,6 +27,9 @@ type Statement struct {
 	// IsComplete is false with IsRangeOpen or HasGap, and if a failed transfer before version 3, in or after the range, burned a balance below its fee.
 	// That can hide earlier credits which total less than that fee, so a watch reads the whole blocks up to such a transfer.
 	IsComplete bool
+	// FirstServedNumber is 0 unless no answering endpoint has all blocks after Start. The proofs still show that no transfer which
+	// changed the account is missing, but Entries lack the failed transfers from other accounts in the blocks below this number.
+	FirstServedNumber uint64
 	// IsRangeOpen reports that a block after End may still fall within ToTime or ToNumber.
 	IsRangeOpen bool
 	// HasGap reports that WatchOptions.AllowGap has passed transfers of a predecessor. Start is then the state at this chain's genesis.
@@ -197,6 +200,9 @@ func (c *Client) GetStatement(ctx context.Context, address protocol.Address, opt
 func (s *Statement) selectRange(options *StatementOptions) {
 	entries := s.Entries
 	s.IsRangeOpen = options.isOpenAfter(s.End)
+	if s.FirstServedNumber <= options.FromNumber {
+		s.FirstServedNumber = 0
+	}
 	s.Entries, s.ClosingBalance, s.IsComplete = nil, s.OpeningBalance, !s.IsRangeOpen
 	for _, entry := range entries {
 		header := &entry.Certificate.Header

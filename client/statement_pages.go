@@ -13,7 +13,11 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const statementPageSize = 100
+const (
+	statementPageSize = 100
+	// earlierBlocksTimeout bounds the wait for an endpoint with earlier blocks than those of a complete statement.
+	earlierBlocksTimeout = 3 * time.Second
+)
 
 // statementReader holds the pages that one endpoint has served of the transfers after a checkpoint.
 type statementReader struct {
@@ -93,20 +97,44 @@ func (r *statementReader) readLaterPages(ctx context.Context) error {
 	return nil
 }
 
+// getFirstServedNumber returns Statement.FirstServedNumber as the latest page states it.
+func (r *statementReader) getFirstServedNumber() uint64 {
+	if r.FirstNumber > r.start.Number+1 {
+		return r.FirstNumber
+	}
+	return 0
+}
+
+// servesEarlierBlocks reports whether the reader has blocks that statement lacks. An endpoint that lags within those blocks
+// does not count, since it could stall a watch.
+func (r *statementReader) servesEarlierBlocks(statement *Statement) bool {
+	end := r.account.GetCheckpoint()
+	return r.getFirstServedNumber() < statement.FirstServedNumber && (end.Number+1 >= statement.FirstServedNumber || r.client.clock.agreesWithClock(end.TimestampMS))
+}
+
 // replayHistory returns the statement of a reader with all pages.
 func (r *statementReader) replayHistory() (*Statement, error) {
 	statement, err := replayReceipts(r.start, r.end, r.Receipts)
 	if err == nil {
-		statement.backlog, statement.HasMore = r.parts, len(r.parts) > 0
-	} else if r.FirstNumber > r.start.Number+1 {
+		statement.backlog, statement.HasMore, statement.FirstServedNumber = r.parts, len(r.parts) > 0, r.getFirstServedNumber()
+	} else if r.getFirstServedNumber() > 0 {
 		err = fmt.Errorf("its history starts at number %d, and %w", r.FirstNumber, err)
 	}
 	return statement, cmp.Or(r.client.recorder.saveProgress(), r.endpoint.wrapError(err))
 }
 
-// readHistories yields the pages of each of endpoints from start to at least minimumNumber, those with a recent end first.
+// readStatement reads the later pages, and returns the oldest part of a history with more than partSize transfers.
+func (r *statementReader) readStatement(ctx context.Context, partSize int) (*Statement, error) {
+	r.partSize = partSize
+	if err := r.readLaterPages(ctx); err != nil {
+		return nil, err
+	}
+	return r.replayHistory()
+}
+
+// readHistories yields the first page of each of endpoints from start to at least minimumNumber, those with a recent end first.
 // The endpoints that serve no first page share the last error.
-func (c *Client) readHistories(ctx context.Context, endpoints []*Endpoint, start Checkpoint, minimumNumber uint64, partSize int) iter.Seq2[*statementReader, error] {
+func (c *Client) readHistories(ctx context.Context, endpoints []*Endpoint, start Checkpoint, minimumNumber uint64) iter.Seq2[*statementReader, error] {
 	getNumber := func(reader *statementReader) uint64 { return reader.account.GetCompleteNumber() }
 	openRecent := func(ctx context.Context, endpoint *Endpoint) (*statementReader, error) {
 		reader, err := c.openStatement(ctx, endpoint, start, 0)
@@ -126,11 +154,7 @@ func (c *Client) readHistories(ctx context.Context, endpoints []*Endpoint, start
 				yield(nil, err)
 				return
 			}
-			reader.partSize = partSize
-			if err = reader.readLaterPages(ctx); err != nil {
-				c.endpoints.recordFailure(reader.endpoint)
-			}
-			if endpoints = slices.DeleteFunc(endpoints, func(endpoint *Endpoint) bool { return endpoint == reader.endpoint }); !yield(reader, err) || len(endpoints) == 0 {
+			if endpoints = slices.DeleteFunc(endpoints, func(endpoint *Endpoint) bool { return endpoint == reader.endpoint }); !yield(reader, nil) || len(endpoints) == 0 {
 				return
 			}
 		}
@@ -138,18 +162,25 @@ func (c *Client) readHistories(ctx context.Context, endpoints []*Endpoint, start
 }
 
 // requestStatement returns the transfers from start to at least minimumNumber, and the endpoint that served them.
-// It prefers a recent end. If no endpoint's statement IsComplete, it returns the longest. With a partSize, it returns only the oldest part of a longer history.
+// It prefers a recent end, and then the endpoint with the earliest blocks. If no endpoint's statement IsComplete, it returns the longest.
+// With a partSize, it returns only the oldest part of a longer history.
 func (c *Client) requestStatement(ctx context.Context, start Checkpoint, minimumNumber uint64, partSize int) (best *Statement, source *Endpoint, _ error) {
 	var errs []error
-	for reader, err := range c.readHistories(ctx, c.endpoints.listEndpoints(api.RoleProducer), start, minimumNumber, partSize) {
+	firstPageContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for reader, err := range c.readHistories(firstPageContext, c.endpoints.listEndpoints(api.RoleProducer), start, minimumNumber) {
 		if err != nil {
 			errs = append(errs, err)
-		} else if statement, err := reader.replayHistory(); err != nil {
+		} else if best != nil && best.IsComplete && !reader.servesEarlierBlocks(best) {
+			continue
+		} else if statement, err := reader.readStatement(ctx, partSize); err != nil {
 			c.endpoints.recordFailure(reader.endpoint)
 			errs = append(errs, err)
-		} else if best == nil || statement.IsComplete || len(statement.Entries) > len(best.Entries) {
-			if best, source = statement, reader.endpoint; best.IsComplete {
+		} else if best == nil || statement.IsComplete || !best.IsComplete && len(statement.Entries) > len(best.Entries) {
+			if best, source = statement, reader.endpoint; best.IsComplete && best.FirstServedNumber == 0 {
 				break
+			} else if best.IsComplete {
+				defer time.AfterFunc(earlierBlocksTimeout, cancel).Stop()
 			}
 		}
 	}

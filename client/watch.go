@@ -163,12 +163,8 @@ func (w *accountWatch) pollStatement(ctx context.Context, endpoint *Endpoint, st
 		return nil, err
 	}
 	isRecent := c.clock.isRecent(reader.account.Certificate.Header.TimestampMS) // The later pages may take any time.
-	reader.partSize = options.UpdateSize
-	if err := reader.readLaterPages(ctx); err != nil {
-		return nil, err
-	}
-	statement, err := reader.replayHistory()
-	if err == nil && (!statement.IsComplete || !isRecent || len(reader.Receipts) == 0 && time.Since(startTime) < timeout/2) {
+	statement, err := reader.readStatement(ctx, options.UpdateSize)
+	if err == nil && (!statement.IsComplete || statement.FirstServedNumber > 0 || !isRecent || len(reader.Receipts) == 0 && time.Since(startTime) < timeout/2) {
 		err = errors.New("the answer is unproved, old or early")
 	}
 	return statement, err

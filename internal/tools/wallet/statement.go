@@ -47,6 +47,8 @@ func (v *EntryView) WriteText(writer io.Writer) {
 type StatementView struct {
 	Address    string `json:"address"`
 	IsComplete bool   `json:"complete"`
+	// FirstServedNumber is that of client.Statement.
+	FirstServedNumber uint64 `json:"first_served_number,omitempty"`
 	// From and To are the bounds as the user gave them.
 	From string `json:"from,omitempty"`
 	To   string `json:"to,omitempty"`
@@ -61,7 +63,7 @@ type StatementView struct {
 // NewStatementView returns the view of statement.
 func NewStatementView(statement *client.Statement, from, to string) *StatementView {
 	end := statement.End
-	view := &StatementView{end.Address.String(), statement.IsComplete, from, to, end.Number, convertTimestamp(end.TimestampMS), statement.OpeningBalance, statement.ClosingBalance, []EntryView{}}
+	view := &StatementView{end.Address.String(), statement.IsComplete, statement.FirstServedNumber, from, to, end.Number, convertTimestamp(end.TimestampMS), statement.OpeningBalance, statement.ClosingBalance, []EntryView{}}
 	for _, entry := range statement.Entries {
 		view.Transactions = append(view.Transactions, NewEntryView(end.Address, entry))
 	}
@@ -83,6 +85,9 @@ func (v *StatementView) WriteSummary(writer io.Writer) {
 	writeField(writer, "closing balance", "%d", v.ClosingBalance)
 	if v.IsComplete {
 		writeField(writer, "proved complete", "as of block %d at %s", v.LastNumber, v.LastTime.Format(time.RFC3339))
+	}
+	if v.FirstServedNumber > 0 {
+		fmt.Fprintf(writer, "No endpoint covers the blocks before %d, so their failed transfers from other accounts, which moved no money, are not listed.\n", v.FirstServedNumber)
 	}
 }
 

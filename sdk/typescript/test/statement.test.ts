@@ -101,6 +101,28 @@ test('a statement selects a range of the proved history', async () => {
   assert.equal((await client.getStatement(address, { start })).closingBalance, INITIAL_BALANCE - 100n);
 });
 
+test('a statement or a watch prefers the endpoint with the earliest blocks, and names the blocks that none has', { timeout: 60_000 }, async () => {
+  const network = new MerchantNetwork();
+  const start = await network.startWatch();
+  const addFailure = async (nonce: bigint) => (await network.addTransfers([0, MERCHANT_INDEX, 2n * INITIAL_BALANCE, nonce])).number;
+  const [first, second, last] = [await addFailure(0n), await addFailure(1n), (await network.addTransfers([0, MERCHANT_INDEX, 7n, 2n])).number];
+  const serveFrom = (firstNumber: bigint): Behavior => ({ query }) => (query.has('after') ? network.buildHistoryAnswer(MERCHANT, query, undefined, undefined, Number(firstNumber)) : undefined);
+  const neverServeHistory: Behavior = (request) => (request.query.has('after') ? neverRespond(request) : undefined);
+  const cases: [Behavior, Behavior, number, bigint?][] = [
+    [serveFrom(last), serveFrom(first), 3], [serveFrom(last), serveFrom(second), 2, second], [serveFrom(second), serveFrom(last), 2, second],
+  ];
+  for (const [producer0, producer1, entryCount, firstServedNumber] of cases) {
+    Object.assign(network.behaviors, { producer0, producer1 });
+    for (const statement of [await (await network.openClient()).getStatement(MERCHANT), await network.readFirstUpdate({ start })]) {
+      assert.deepEqual([statement.entries.length, statement.firstServedNumber, statement.isComplete], [entryCount, firstServedNumber, true]);
+    }
+  }
+  assert.equal((await (await network.openClient()).getStatement(MERCHANT, { fromNumber: second })).firstServedNumber, undefined);
+  // The silent endpoint's own timeout would exceed the test's.
+  network.behaviors.producer1 = neverServeHistory;
+  assert.equal((await (await network.openClient({ requestTimeoutMs: 3_600_000 })).getStatement(MERCHANT)).firstServedNumber, second);
+});
+
 test('false statements are rejected, also across pages, and an honest endpoint is found', async () => {
   const network = new MerchantNetwork();
   await network.addTransfers(...Array.from({ length: 101 }, (_, nonce): [number, number, bigint, bigint] => [0, MERCHANT_INDEX, 1n, BigInt(nonce)]), [MERCHANT_INDEX, 1, 1n, 0n]);

@@ -92,7 +92,12 @@ export async function readHistoryPage(verifier: Verifier, endpoint: Endpoint, ad
     requireValid(involvesAccount(transfer, address), `transfer ${id} is neither from nor to ${address}`);
     onLastPosition(getPosition(last));
   }
-  const numberField = getField(json, 'first_number');
-  const firstNumber = Number.isSafeInteger(numberField) ? BigInt(numberField as number) : undefined;
+  const firstNumber = readFirstNumber(json);
   return { receipts, nextCursor, firstNumber, isTruncated: nextCursor === undefined && (firstNumber ?? Infinity) > 1n, isStale: getField(json, 'stale') === true };
+}
+
+/** Returns the oldest block that a page and its next pages cover, if the endpoint states it. */
+export function readFirstNumber(json: unknown): bigint | undefined {
+  const field = getField(json, 'first_number');
+  return Number.isSafeInteger(field) ? BigInt(field as number) : undefined;
 }

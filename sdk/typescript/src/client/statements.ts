@@ -9,13 +9,15 @@ import { decodeTransactionList, verifyAccountAnswer, verifyReceipt } from './ans
 import type { ChainReader } from './chain-reader.ts';
 import { getArrayField, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
 import { createEmptyCheckpoint, requestGenesisCheckpoint } from './genesis-account.ts';
-import { getPosition, MAX_HISTORY_PAGE_LENGTH, PAGE_REQUEST_OPTIONS, readNextCursor, retryLaterPage } from './history.ts';
+import { getPosition, MAX_HISTORY_PAGE_LENGTH, PAGE_REQUEST_OPTIONS, readFirstNumber, readNextCursor, retryLaterPage } from './history.ts';
 import { StoredValue } from './storage.ts';
-import { sleep, startStopwatch } from './timers.ts';
+import { createDeadline, sleep, startStopwatch } from './timers.ts';
 import { undoReceipts, type BacklogPart } from './watch-backlog.ts';
 
 /** Bounds the stored checkpoints of one account. */
 const MAX_CHECKPOINT_COUNT = 256;
+/** Bounds the wait for an endpoint with earlier blocks than those of a complete statement. */
+const EARLIER_BLOCKS_TIMEOUT_MS = 3000;
 
 /** The options of `LightClient.getStatement`. */
 export interface StatementOptions extends StatementRange {
@@ -29,6 +31,10 @@ interface StatementRequest extends RequestOptions, StatementRange {
   waitMs?: number;
   /** Returns only the oldest part of a history with more transfers than this. */
   partSize?: number;
+  /** Is returned after the first page, unless the endpoint has blocks that it lacks. */
+  fallback?: ServedStatement;
+  /** Replaces `signal` for the first page. */
+  firstPageSignal?: AbortSignal;
 }
 
 type BlockTime = Pick<AccountCheckpoint, 'timestampMs'>;
@@ -48,11 +54,19 @@ const formatHistoryPath = ({ address, number }: AccountCheckpoint) => `/v1/accou
 const requestLaterPage = (endpoint: Endpoint, start: AccountCheckpoint, cursor: string, options: RequestOptions) =>
   retryLaterPage(() => endpoint.requestJson(`${formatHistoryPath(start)}&cursor=${encodeURIComponent(cursor)}`, { ...options, ...PAGE_REQUEST_OPTIONS }), options.signal);
 
+/** Returns `Statement.firstServedNumber` as the page `json` states it, or 0 if the page covers every block of `range` after `start`. */
+function readFirstServedNumber(json: unknown, start: AccountCheckpoint, { fromNumber = 0n }: StatementRange = {}): bigint {
+  const firstNumber = readFirstNumber(json) ?? 0n;
+  return firstNumber > start.number + 1n && firstNumber > fromNumber ? firstNumber : 0n;
+}
+
+const setFirstServedNumber = (statement: Statement, firstServedNumber: bigint): Statement => (firstServedNumber > 0n ? { ...statement, firstServedNumber } : statement);
+
 /**
  * Verifies the page `json` and the later ones, and passes each receipt to `onReceipt` with the cursor of its page, unless that is the first.
- * Each page but the last must be full, and positions must fall, so the account's true history bounds the work.
+ * Each page but the last must be full, and positions must fall, so the account's true history bounds the work. Returns the last page.
  */
-async function readPages({ verifier }: ChainReader, endpoint: Endpoint, start: AccountCheckpoint, json: unknown, options: RequestOptions, onReceipt: (receipt: VerifiedReceipt, cursor?: string) => void): Promise<void> {
+async function readPages({ verifier }: ChainReader, endpoint: Endpoint, start: AccountCheckpoint, json: unknown, options: RequestOptions, onReceipt: (receipt: VerifiedReceipt, cursor?: string) => void): Promise<unknown> {
   for (let lastPosition = 1n << 128n, cursor: string | undefined; ; ) {
     const page = decodeTransactionList(json, MAX_HISTORY_PAGE_LENGTH + 1);
     for (const unverified of page) {
@@ -62,21 +76,22 @@ async function readPages({ verifier }: ChainReader, endpoint: Endpoint, start: A
       lastPosition = position;
       onReceipt(receipt, cursor);
     }
-    if ((cursor = page.length < MAX_HISTORY_PAGE_LENGTH ? undefined : readNextCursor(json)) === undefined) return;
+    if ((cursor = page.length < MAX_HISTORY_PAGE_LENGTH ? undefined : readNextCursor(json)) === undefined) return json;
     json = await requestLaterPage(endpoint, start, cursor, options);
   }
 }
 
 /** Replays the transfers that one endpoint serves after `start`. */
-export async function readStatement(client: ChainReader, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, partSize = Infinity, ...options }: StatementRequest): Promise<ServedStatement> {
+export async function readStatement(client: ChainReader, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, partSize = Infinity, fallback, firstPageSignal, ...options }: StatementRequest): Promise<ServedStatement> {
   const path = formatHistoryPath(start);
-  const json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, ...PAGE_REQUEST_OPTIONS, extraTimeoutMs: waitMs });
+  const json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, ...PAGE_REQUEST_OPTIONS, extraTimeoutMs: waitMs, signal: firstPageSignal ?? options.signal });
+  if (fallback && readFirstServedNumber(json, start, options) >= (fallback.statement.firstServedNumber ?? 0n)) return fallback;
   const getElapsedMs = startStopwatch();
   const last = getArrayField(json, 'certificates', MAX_HISTORY_PAGE_LENGTH + 1).find((element) => getField(element, 'number') === (getField(json, 'last_number') ?? 0));
   const latest = getCheckpoint(await verifyAccountAnswer(client.verifier, { certificate: getField(last, 'certificate'), proof: getField(json, 'account_proof') }, start.address, minNumber, options));
   const backlog: BacklogPart[] = [];
   let [end, receipts] = [latest, [] as VerifiedReceipt[]];
-  await readPages(client, endpoint, start, json, options, (receipt, cursor) => {
+  const lastPage = await readPages(client, endpoint, start, json, options, (receipt, cursor) => {
     const { number, timestampMs } = receipt.block.header;
     if (cursor !== undefined && receipts.length >= partSize && number !== receipts[receipts.length - 1]?.block.header.number) {
       const state = undoReceipts(end, receipts);
@@ -87,26 +102,36 @@ export async function readStatement(client: ChainReader, endpoint: Endpoint, sta
     receipts.push(receipt);
   });
   const head = { timestampMs: latest.timestampMs + BigInt(Math.round(getElapsedMs())) };
-  return { statement: replayReceipts(start, end, receipts.reverse(), options), endpoint, head, backlog: backlog.reverse().slice(1) };
+  const statement = setFirstServedNumber(replayReceipts(start, end, receipts.reverse(), options), readFirstServedNumber(lastPage, start, options));
+  return { statement, endpoint, head, backlog: backlog.reverse().slice(1) };
 }
 
 /** Replays the transfers from `start` to the end of `part`. */
 export async function readPartStatement(client: ChainReader, start: AccountCheckpoint, { endpoint, cursor, end }: BacklogPart, signal?: AbortSignal): Promise<Statement> {
   const receipts: VerifiedReceipt[] = [];
-  await readPages(client, endpoint, start, await requestLaterPage(endpoint, start, cursor, { signal }), { signal }, (receipt) => {
+  const lastPage = await readPages(client, endpoint, start, await requestLaterPage(endpoint, start, cursor, { signal }), { signal }, (receipt) => {
     if (receipt.block.header.number <= end.number) receipts.push(receipt);
   });
-  return replayReceipts(start, end, receipts.reverse(), {});
+  return setFirstServedNumber(replayReceipts(start, end, receipts.reverse(), {}), readFirstServedNumber(lastPage, start));
 }
 
-/** Returns the first complete statement whose head satisfies `isSufficient`, or else the best one. */
+/** Returns the first complete statement whose head satisfies `isSufficient` and whose endpoint has all blocks after `start`, or else the best one. */
 export function requestStatement(client: ChainReader, start: AccountCheckpoint, request: StatementRequest, isSufficient: (head: BlockTime) => boolean): Promise<ServedStatement> {
   let best: ServedStatement | undefined;
-  const getScore = ({ isComplete, entries, end }: Statement) => (BigInt(entries.length) << 65n) | (BigInt(isComplete) << 64n) | end.number;
+  const isAcceptable = ({ statement, head }: ServedStatement) => (statement.isComplete || statement.isRangeOpen) && isSufficient(head);
+  // An acceptable statement outranks all others, and among those the one with the earliest blocks.
+  const getScore = (served: ServedStatement) => {
+    const { isComplete, entries, end, firstServedNumber = 0n } = served.statement;
+    return isAcceptable(served) ? (1n << 128n) - firstServedNumber : (BigInt(entries.length) << 65n) | (BigInt(isComplete) << 64n) | end.number;
+  };
+  const firstPages = createDeadline(Infinity);
   return client.requestUntilFresh([client.producers], async (endpoint, options) => {
-    const served = await readStatement(client, endpoint, start, { ...request, ...options });
-    return (best = best && getScore(best.statement) >= getScore(served.statement) ? best : served);
-  }, { isSufficient: ({ statement, head }) => (statement.isComplete || statement.isRangeOpen) && isSufficient(head), hedgeTimer: client.historyTimer, needsEveryEndpoint: true, signal: request.signal });
+    const firstPage = createDeadline(Infinity, options.signal);
+    void sleep(Infinity, firstPages.signal).then(firstPage.cancel);
+    const served = await readStatement(client, endpoint, start, { ...request, ...options, fallback: best && isAcceptable(best) ? best : undefined, firstPageSignal: firstPage.signal });
+    if (isAcceptable(served)) void sleep(EARLIER_BLOCKS_TIMEOUT_MS, firstPages.signal).then(firstPages.cancel);
+    return (best = best && getScore(best) >= getScore(served) ? best : served);
+  }, { isSufficient: (served) => isAcceptable(served) && served.statement.firstServedNumber === undefined, hedgeTimer: client.historyTimer, needsEveryEndpoint: true, signal: request.signal }).finally(firstPages.cancel);
 }
 
 export const isSuccessor = ({ chain }: ChainReader): boolean => /[^0]/.test(chain.spec.predecessorChainId);

@@ -43,7 +43,7 @@ async function pollStatement(client: ChainReader, endpoint: Endpoint, start: Acc
     const served = await readStatement(client, endpoint, start, { ...poll, signal });
     const { statement, head } = served;
     const isEarly = statement.entries.length === 0 && performance.now() - startMs < waitMs / 2;
-    if (statement.isComplete && client.liveness.hasRecentTimestamp(head) && !isEarly) return served;
+    if (statement.isComplete && statement.firstServedNumber === undefined && client.liveness.hasRecentTimestamp(head) && !isEarly) return served;
   } catch (error) {
     if (!isEndpointFault(error)) throw error;
     // A load balancer counts each poll that exceeds its timeout as a failure of the node.

@@ -51,6 +51,8 @@ export interface Statement {
   readonly incoming: StatementEntry[];
   /** False with `isRangeOpen` or `hasGap`, and if a failed transfer of version 1 or 2, in or after the range, burned a balance below its fee. That can hide earlier credits which total less than that fee, so a watch reads the whole blocks up to such a transfer. */
   readonly isComplete: boolean;
+  /** Set if no answering endpoint has all blocks after `start`. The proofs still show that no transfer which changed the account is missing, but `entries` lack the failed transfers from other accounts in the blocks below this number. */
+  readonly firstServedNumber?: bigint;
   /** A block after `end` may still fall within `toTimeMs` or `toNumber`. */
   readonly isRangeOpen: boolean;
   /** A watch's `allowGap` has passed transfers of a predecessor. `start` is then the state at this chain's genesis. */

@@ -167,12 +167,12 @@ export class MockNetwork {
   }
 
   /** Returns a page of the history up to `block`, after `editReceipts` has changed that history. */
-  buildHistoryAnswer(address: Hex, query: URLSearchParams, editReceipts = (receipts: Receipt[]) => receipts, block = this.latestBlock): Response {
-    const isInRange = ({ certificate: { header } }: Receipt) => header.number > Number(query.get('after')) && header.number <= block.certificate.header.number;
+  buildHistoryAnswer(address: Hex, query: URLSearchParams, editReceipts = (receipts: Receipt[]) => receipts, block = this.latestBlock, firstNumber = 0): Response {
+    const isInRange = ({ certificate: { header } }: Receipt) => header.number > Number(query.get('after')) && header.number >= firstNumber && header.number <= block.certificate.header.number;
     const receipts = editReceipts(this.listReceipts((other) => involvesAccount(other, address)).filter(isInRange).reverse());
     const start = Number(query.get('cursor'));
     const end = start + Number(query.get('limit'));
     const account = query.has('after') && start === 0 ? { certificate: block.certificate, proof: this.testChain.proveAccount(block, address) } : undefined;
-    return buildTransactionList(receipts.slice(start, end), end < receipts.length ? String(end) : undefined, 0, account);
+    return buildTransactionList(receipts.slice(start, end), end < receipts.length ? String(end) : undefined, firstNumber, account);
   }
 }
