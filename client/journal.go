@@ -42,7 +42,7 @@ type journal struct {
 	checksums []shortChecksum
 	// receiptNonces are the nonces whose transfer a segment holds with its receipt.
 	receiptNonces nonceSet
-	// keyForms holds the keys that are not canonical, of older versions and from memos, by their canonical form.
+	// keyForms holds the keys that are not canonical, of older versions and from memos, by the result of foldText.
 	keyForms map[string][]string
 }
 
@@ -140,7 +140,7 @@ func (j *journal) addSegment(added *segment) {
 	index := &indexRecord{Locations: make(map[protocol.Reference]location, len(added.Payments)), Checksums: []shortChecksum{added.checksum}}
 	for reference, payment := range added.Payments {
 		index.Locations[reference] = location{j.unindexed.End, payment.State.IsOpen()}
-		if key := string(payment.IdempotencyKey); key != canonicalizeText(key) && (added.Previous == nil || normalizeText(key) != canonicalizeText(key)) {
+		if key := string(payment.IdempotencyKey); key != foldText(key) && (added.Previous == nil || normalizeText(key) != canonicalizeText(key)) {
 			index.KeyForms = append(index.KeyForms, normalizeText(key))
 			index.KeyForms = append(index.KeyForms, key)
 		}
@@ -164,22 +164,22 @@ func (j *journal) addSegment(added *segment) {
 func (j *journal) addKeyForm(form string) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	if canonical := canonicalizeText(form); !slices.Contains(j.keyForms[canonical], form) {
-		j.keyForms[canonical] = append(j.keyForms[canonical], form)
+	if folded := foldText(form); !slices.Contains(j.keyForms[folded], form) {
+		j.keyForms[folded] = append(j.keyForms[folded], form)
 	}
 }
 
 func (j *journal) hasKeyForm(form string) bool {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	return len(j.keyForms) > 0 && slices.Contains(j.keyForms[canonicalizeText(form)], form)
+	return len(j.keyForms) > 0 && slices.Contains(j.keyForms[foldText(form)], form)
 }
 
 // listKeyForms also has the forms of idempotencyKey in keyForms.
 func (j *journal) listKeyForms(idempotencyKey string) []string {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	return append(listKeyForms(idempotencyKey), j.keyForms[canonicalizeText(idempotencyKey)]...)
+	return append(listKeyForms(idempotencyKey), j.keyForms[foldText(idempotencyKey)]...)
 }
 
 // addReceiptNonce counts a receipt that the store holds outside the journal, until the process ends.

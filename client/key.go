@@ -77,6 +77,10 @@ func normalizeText(text string) string {
 	return cmp.Or(strings.TrimSpace(norm.NFC.String(text)), text)
 }
 
+// foldText returns the form in which texts are compared. It also equates those that only this runtime's NFC does, as release 0.3.0 did.
+// No reference derives from it.
+func foldText(text string) string { return normalizeText(canonicalizeText(text)) }
+
 func isBinary(text string) bool {
 	return !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return unicode.IsControl(r) && !unicode.IsSpace(r) })
 }
@@ -96,21 +100,21 @@ func listKeyForms(idempotencyKey string) []string {
 		}
 	}
 	for _, form := range candidates {
-		if !slices.Contains(forms, form) && normalizeText(canonicalizeText(form)) == normalizeText(canonical) {
+		if !slices.Contains(forms, form) && foldText(form) == normalizeText(canonical) {
 			forms = append(forms, form)
 		}
 	}
 	return forms
 }
 
-// findKeyFormInMemo returns the memo of transfer if its reference proves that to be its key, and it is not canonical.
+// findKeyFormInMemo returns the memo of transfer if its reference proves that to be its key, and foldText changes it.
 func findKeyFormInMemo(transfer *protocol.Transfer) (form string, exists bool) {
 	memo, reference := protocol.SplitMemo(transfer.Memo)
-	return memo, reference != nil && memo != canonicalizeText(memo) && *reference == protocol.DeriveReference(transfer.Sender, memo)
+	return memo, reference != nil && memo != foldText(memo) && *reference == protocol.DeriveReference(transfer.Sender, memo)
 }
 
-// getMemoText returns the canonical form of the transfer's memo, without its reference.
+// getMemoText returns the folded form of the transfer's memo, without its reference.
 func getMemoText(transfer *protocol.Transfer) string {
 	memo, _ := protocol.SplitMemo(transfer.Memo)
-	return canonicalizeText(memo)
+	return foldText(memo)
 }

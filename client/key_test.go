@@ -84,6 +84,23 @@ func TestKeyThatWasPaidWithoutNormalizationIsFound(t *testing.T) {
 	}
 }
 
+// Release 0.3.0 compared memos, and indexed the keys of 0.2.0, in the NFC of its runtime. U+1DF9 is of Unicode 10.
+func TestTextsThatAnEarlierReleaseEquatedStayEqual(t *testing.T) {
+	virtualnet.Run(t, func(t *testing.T) {
+		const paidForm = "x\u0301\u1df9"
+		f, request := newFixture(t), newRequest("x\u1df9\u0301", 5)
+		id := f.executeVersion2Transfer(paidForm, paidForm)
+		request.Memo = request.IdempotencyKey
+		payment, err := f.openSender(client.SenderOptions{}).Send(f.ctx, request)
+		f.requireSuccess(err)
+		if f.requireReceived(5); payment.ID != id {
+			t.Fatalf("the payment is transfer %s, expected %s", payment.ID, id)
+		}
+		expected := client.Expectation{Recipient: testchain.GetAddress(1), Amount: 5, IdempotencyKey: request.IdempotencyKey, Memo: &request.Memo}
+		f.requireSuccess(expected.Check(payment.Receipt))
+	})
+}
+
 func TestBinaryAndBlankKeysStayDistinct(t *testing.T) {
 	virtualnet.Run(t, func(t *testing.T) {
 		f := newFixture(t)

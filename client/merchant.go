@@ -38,7 +38,7 @@ func (e *Expectation) Check(receipt *Receipt) error {
 		return reference != nil && *reference == protocol.DeriveReference(transfer.Sender, form)
 	}
 	keyForms := listKeyForms(e.IdempotencyKey)
-	if getMemoText(transfer) == canonicalizeText(e.IdempotencyKey) {
+	if getMemoText(transfer) == foldText(e.IdempotencyKey) {
 		keyForms = append(keyForms, memo)
 	}
 	switch {
@@ -48,11 +48,11 @@ func (e *Expectation) Check(receipt *Receipt) error {
 		return fmt.Errorf("%w: the recipient is %s, expected %s", ErrUnexpectedPayment, transfer.Recipient, e.Recipient)
 	case transfer.Amount != e.Amount:
 		return fmt.Errorf("%w: the amount is %d, expected %d", ErrUnexpectedPayment, transfer.Amount, e.Amount)
-	case e.Memo != nil && getMemoText(transfer) != canonicalizeText(*e.Memo):
+	case e.Memo != nil && getMemoText(transfer) != foldText(*e.Memo):
 		return fmt.Errorf("%w: the memo is %q, expected %q", ErrUnexpectedPayment, memo, *e.Memo)
 	case e.IdempotencyKey != "" && !slices.ContainsFunc(keyForms, hasReferenceOf):
 		return fmt.Errorf("%w: its reference is not that of order %q", ErrUnexpectedPayment, e.IdempotencyKey)
-	case e.IdempotencyKey != "" && e.Memo == nil && !e.AllowAnyOrder && memo != "" && getMemoText(transfer) != canonicalizeText(e.IdempotencyKey):
+	case e.IdempotencyKey != "" && e.Memo == nil && !e.AllowAnyOrder && memo != "" && getMemoText(transfer) != foldText(e.IdempotencyKey):
 		return fmt.Errorf("%w: its memo %q could name another order than %q; also state the memo that the order has", ErrUnexpectedPayment, memo, e.IdempotencyKey)
 	case (e.Memo == nil || *e.Memo == "") && e.IdempotencyKey == "" && !e.AllowAnyOrder:
 		return ErrNoOrder

@@ -97,7 +97,7 @@ func (v *version1Store) loadTransfers() error {
 	store, ids := v.client.config.Store, map[protocol.Hash]bool{}
 	addTransfer := func(record *paymentRecord) {
 		if payment, err := decodePayment(record, nil); err == nil && payment.Transfer.Sender == v.publicKey {
-			if key := payment.IdempotencyKey; key != canonicalizeText(key) {
+			if key := payment.IdempotencyKey; key != foldText(key) {
 				v.keyForms = append(v.keyForms, key)
 			}
 			if ids[payment.ID] = true; payment.Receipt != nil && payment.Receipt.ID == payment.ID {

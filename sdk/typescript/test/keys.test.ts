@@ -112,6 +112,14 @@ test('a key of a later Unicode version is found in the form that the runtime com
   }
 });
 
+test('texts that release 0.3.0 equated stay equal', async () => {
+  const network = new MockNetwork();
+  const [paidForm, form] = ['x\u0301\u1df9', 'x\u1df9\u0301'];
+  await executeEarlierTransfer(network, joinMemo(encodeText(paidForm), deriveReference(SIGNER.publicKey, paidForm)));
+  const payment = await (await openWallet(network)).send({ ...REQUEST, idempotencyKey: form, memo: form });
+  assert.deepEqual([payment.state, network.getBalance(1)], ['final', 1010n]);
+});
+
 test('a key that an earlier release paid in its raw form is found', async () => {
   for (const [paidForm, form] of [['Jose\u0301', 'Jose\u0301'], ['Jose\u0301', 'Jos\u00e9'], [' a', ' a'], [' a', 'a'], ['order-1\r\n', 'order-1'], ['a\u00a0', ' a'], ['\ufeffa', 'a'], ['a\u200b', 'a'], ['a\u200db', ' a\u200db'], ['a\u200db ', 'a\u200db']] as const) {
     const network = new MockNetwork();

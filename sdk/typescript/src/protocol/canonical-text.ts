@@ -29,13 +29,15 @@ function normalizeText(text: string): string {
   return BINARY_PATTERN.test(text) ? text : text.normalize('NFC').replace(OUTER_WHITE_SPACE_PATTERN, '') || text;
 }
 
+const foldText = (text: string): string => normalizeText(canonicalizeText(text));
+
 /** Returns the forms under which a release may have paid `idempotencyKey`, in the order of their look-up. */
 export function listKeyForms(idempotencyKey: string): string[] {
   return [...new Set([idempotencyKey, ...listBaseForms(idempotencyKey).flatMap((form) => [form, form.normalize('NFD')])])];
 }
 
-/** Reports whether one key can be among the forms of the other. The runtime's NFC may equate two canonical forms. */
-export const areKeyFormsRelated = (left: string, right: string): boolean => normalizeText(canonicalizeText(left)) === normalizeText(canonicalizeText(right));
+/** Reports whether two keys or memos have the same canonical form, or two that this runtime's NFC equates, as in release 0.3.0. */
+export const areTextsEquivalent = (left: string, right: string): boolean => foldText(left) === foldText(right);
 
 const listBaseForms = (idempotencyKey: string): string[] => [...new Set([canonicalizeText(idempotencyKey), normalizeText(idempotencyKey)])];
 
@@ -57,11 +59,15 @@ export const deriveCanonicalReference = (senderKey: Hex, idempotencyKey: string)
 /** Returns every reference that identifies a payment of `idempotencyKey`. */
 export const listKeyReferences = (senderKey: Hex, idempotencyKey: string): Hex[] => [...listKeyForms(idempotencyKey), ...listPaddedKeyForms(idempotencyKey)].map((form) => deriveReference(senderKey, form));
 
-/** Returns the reference of a transfer, and the canonical one if its memo is its key in another form. */
+/** Returns the other references under which a lookup of an equivalent key must find a payment that has the reference of `keyForm`. */
+export const listAliasReferences = (senderKey: Hex, keyForm: string): Hex[] =>
+  [...new Set([canonicalizeText(keyForm), foldText(keyForm)])].filter((form) => form !== keyForm).map((form) => deriveReference(senderKey, form));
+
+/** Returns the reference of a transfer, and its aliases if its memo is its key in another form. */
 export function listTransferReferences(senderKey: Hex, { memo, reference }: MemoParts): Hex[] {
   const text = decodeText(memo);
   if (reference === undefined) return [];
-  return text !== undefined && text !== canonicalizeText(text) && deriveReference(senderKey, text) === reference ? [reference, deriveCanonicalReference(senderKey, text)] : [reference];
+  return text !== undefined && text !== foldText(text) && deriveReference(senderKey, text) === reference ? [reference, ...listAliasReferences(senderKey, text)] : [reference];
 }
 
 /** Reports whether the transfer of `senderKey` with `parts` is a payment of `idempotencyKey`. */
@@ -76,8 +82,8 @@ export function normalizeMemo(memo: Uint8Array): string | undefined {
   return text === undefined ? undefined : normalizeText(text);
 }
 
-/** Reports whether two memos have the same canonical form. */
+/** Reports whether two memos have the same bytes or equivalent texts. */
 export function areMemosEqual(left: Uint8Array, right: Uint8Array): boolean {
   const [leftText, rightText] = [decodeText(left), decodeText(right)];
-  return equalBytes(left, right) || (leftText !== undefined && rightText !== undefined && canonicalizeText(leftText) === canonicalizeText(rightText));
+  return equalBytes(left, right) || (leftText !== undefined && rightText !== undefined && areTextsEquivalent(leftText, rightText));
 }

@@ -3,7 +3,7 @@ import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex, concatBytes, encodeText, type Hex } from '../bytes.ts';
 import { listStorageKeys, StoredValue, type KeyValueStorage } from '../client/storage.ts';
 import { hasErrorCode, requireCondition } from '../errors.ts';
-import { areKeyFormsRelated, canonicalizeText, deriveCanonicalReference, listInvisiblyPaddedKeyForms, listKeyForms, listKeyReferences, listPaddedKeyForms, listTransferReferences, normalizeMemo } from '../protocol/canonical-text.ts';
+import { areTextsEquivalent, canonicalizeText, deriveCanonicalReference, listAliasReferences, listInvisiblyPaddedKeyForms, listKeyForms, listKeyReferences, listPaddedKeyForms, listTransferReferences, normalizeMemo } from '../protocol/canonical-text.ts';
 import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import { deriveReference, splitMemo } from '../protocol/reference.ts';
 import { ImportedTransfers } from './imported-transfers.ts';
@@ -60,7 +60,7 @@ export class ClosedPayments {
         else if (isIndexed(reference) || this.unstored.records.has(reference)) record = await this.findRecord(reference);
         // The index lacks the records of an earlier storage version.
         else if (earlierNonces.length > 0) record = await this.getValue(reference).read();
-        requireCondition(!record?.idempotencyKey || areKeyFormsRelated(record.idempotencyKey, idempotencyKey), 'invalid_storage', `the stored payment of ${JSON.stringify(idempotencyKey)} belongs to another idempotency key`);
+        requireCondition(!record?.idempotencyKey || areTextsEquivalent(record.idempotencyKey, idempotencyKey), 'invalid_storage', `the stored payment of ${JSON.stringify(idempotencyKey)} belongs to another idempotency key`);
         if (record && !isDead(record)) return record;
         requireCondition(!isIndexed(reference), 'invalid_storage', `payment ${JSON.stringify(idempotencyKey)} is final, and the storage has lost its record ${reference}`);
         if (record && (!dead || form === canonicalKey)) dead = record;
@@ -102,7 +102,7 @@ export class ClosedPayments {
     for (const name of names) {
       const stored = await this.readIntactRecord(name);
       // An earlier storage version has its own payment only under the key's original form.
-      if (stored?.idempotencyKey) names.add(deriveCanonicalReference(this.senderKey, stored.idempotencyKey));
+      if (stored?.idempotencyKey) for (const alias of [deriveCanonicalReference(this.senderKey, stored.idempotencyKey), ...listAliasReferences(this.senderKey, stored.idempotencyKey)]) names.add(alias);
       // The index may lack the name of a stored record too, and does not get it.
       if (target === 'memory') this.unstored.addRecord(name, record);
       if (isFinal(stored)) continue;
@@ -124,7 +124,7 @@ export class ClosedPayments {
       nonces.add(record.transfer.nonce);
       if (!isFinal(record)) continue;
       const { idempotencyKey, transfer } = record;
-      const aliases = idempotencyKey ? [idempotencyKey].filter((form) => form !== canonicalizeText(form)).map((form) => deriveCanonicalReference(this.senderKey, form)) : listTransferReferences(this.senderKey, splitMemo(transfer.memo));
+      const aliases = idempotencyKey ? listAliasReferences(this.senderKey, idempotencyKey) : listTransferReferences(this.senderKey, splitMemo(transfer.memo));
       for (const alias of aliases) await this.writeUnlessFinal(alias, record);
       for (const indexed of [name, ...aliases]) names.add(indexed);
     }
