@@ -59,13 +59,24 @@ func (s *invoiceSearch) readPredecessors(ctx context.Context, successor *protoco
 	}
 	archive, err := client.Open(ctx, client.Config{GenesisHash: last.ChainID, Endpoints: s.predecessorEndpoints, Store: &client.MemoryStore{}})
 	if err == nil && last.Number > 0 {
-		// The successor reverts any block after last.Number.
-		_, err = s.addReceipts(ctx, archive, client.StatementOptions{ToNumber: last.Number})
+		err = s.addPredecessorReceipts(ctx, archive, last)
 	}
 	if err != nil {
 		return fmt.Errorf("reading chain %s up to number %d from --predecessor-endpoints: %w", last.ChainID, last.Number, err)
 	}
 	return s.readPredecessors(ctx, archive.Chain())
+}
+
+// addPredecessorReceipts adds the statement up to last. The successor has reverted any later or conflicting block.
+func (s *invoiceSearch) addPredecessorReceipts(ctx context.Context, archive *client.Client, last protocol.Predecessor) error {
+	if _, err := s.addReceipts(ctx, archive, client.StatementOptions{ToNumber: last.Number}); err != nil {
+		return err
+	}
+	certificate, err := archive.GetCertificate(ctx, last.Number)
+	if err == nil && certificate.Header.Hash() != last.HeaderHash {
+		return fmt.Errorf("that block has hash %s, expected %s, so the archive holds a branch that the successor has reverted", certificate.Header.Hash(), last.HeaderHash)
+	}
+	return err
 }
 
 // addReceipts adds the statement of one chain from --from, and returns its end. A block number in that flag is of the request's chain.

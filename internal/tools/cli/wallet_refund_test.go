@@ -77,6 +77,26 @@ func TestRequestOfAPredecessorIsRefundedOnceFromTheArchivesOfEveryEarlierChain(t
 	second.requireFailure("neither this wallet's chain nor a predecessor", buildArguments("wallet request-status", second.walletFlags, "--predecessor-endpoints", first.Producers[0].URL, foreign))
 }
 
+// After two final blocks with one number, an honest archive can hold the branch that the successor has reverted.
+func TestArchiveOfARevertedBranchCausesNoRefund(t *testing.T) {
+	t.Parallel()
+	kept, reverted := startFixture(t, testchain.New(testapi.NewOptions())), startFixture(t, testchain.New(testapi.NewOptions()))
+	uri := reverted.createPaymentRequest()
+	reverted.requireOutput(buildArguments("wallet send --test-account 0", reverted.walletFlags, "--request", uri))
+	kept.SetHalted(true)
+	reverted.SetHalted(true)
+	for kept.GetLatestBlock().Header.Number < reverted.GetLatestBlock().Header.Number {
+		kept.AddBlock()
+	}
+	for reverted.GetLatestBlock().Header.Number < kept.GetLatestBlock().Header.Number {
+		reverted.AddBlock()
+	}
+	successor := startFixture(t, testchain.NewSuccessor(testapi.NewOptions(), kept.GetLatestBlock()))
+	successor.requireFailure("a branch that the successor has reverted",
+		buildArguments("wallet refund --all --test-account 1 --new-id", successor.walletFlags, "--predecessor-endpoints", reverted.Producers[0].URL, uri))
+	successor.requireBalanceChange(1, 0)
+}
+
 func TestSponsorPaysTheFeeOfARefund(t *testing.T) {
 	t.Parallel()
 	options := testapi.NewOptions()
