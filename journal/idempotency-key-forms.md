@@ -68,4 +68,8 @@ that Unicode 8 has, which no later version may change. The runtime's NFC and NFD
 
 A client still cannot find what 0.3.0 composed with tables that it lacks. Two keys that differ only in the order or composition of newer marks are two keys, unless the first was paid in NFC or NFD.
 
+Only references need one form on every runtime. Memos, and the aliases of the keys of 0.2.0, are still compared in the runtime's NFC. The first version used Unicode 8 there too.
+A repeat in another order of newer marks then got `idempotency_conflict` for its memo, and was paid again if 0.2.0 had paid a form that only the memo or the store reveals.
+On a devnet, 162 orders of the clients of 0.3.0 (final, pending or queued, on one store or two) were repeated in an equivalent form after the upgrade, and each was paid once.
+
 Two payments that 0.3.0 queued under keys that are now one key cannot both be paid. The second ends as `unsent`, as does a queued payment whose key another device has paid with other terms.

@@ -33,4 +33,4 @@ A truncated URI was a worry, since `amount=1250` cut to `amount=12` still parses
 ## A predecessor's request
 
 `request-status` and `refund` refused a request of an earlier chain, so a duplicate from just before a successor genesis could not be refunded. They now read the statement of every chain from the request's to the pinned one.
-Each ends at the number that its successor names, so a reverted payment is not refunded. Receipt files in place of archives were rejected: they cannot show that no earlier chain has the refund.
+Each ends at the number that its successor names, so a reverted payment is not refunded. The hash of that block is compared too: after two final blocks with one number, an honest archive of the other branch caused the refund of a payment that the successor lacked. Receipt files in place of archives were rejected: they cannot show that no earlier chain has the refund.

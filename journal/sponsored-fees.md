@@ -86,7 +86,7 @@ Verifiers accept the longer leaf under any version's root. Before version 3, onl
 **Failed incoming transfers are not counted.** Anyone could then change any account's leaf, and so stop a program that stores only a checkpoint's balance and nonce. It also would not cover a new address without creating it.
 
 **The replay again,** with `min_fee` 0, blocks of 100 ms and 3 to 10 wipes of all gateways in each run. Before, 1 of 1,590 statements and updates lacked sponsored fees. After, none of 7,019 in five runs did.
-One update of a recipient lacked an entry that moved no money. Its record was not kept. That account receives failed transfers, whose omission is a known issue.
+One update of a recipient lacked an entry that moved no money. Its record was not kept. That account receives failed transfers, which [an endpoint without their blocks omitted](wallets-against-a-replay.md#failed-incoming-transfers).
 
 **Cost.** `BenchmarkExecute`, 50,000 transfers without a sponsor among 1 million accounts, on a busy 32-core machine. Payloads have the same size. Working copies of a leaf are 8 bytes larger, and copying them in place gained nothing measurable.
 

@@ -25,3 +25,13 @@ Every confirmed payment was in its block, every block conserved the supply, and 
 - **A block's JSON lacked the sponsor and a failure's paid fee**, so it could not be replayed. It now has both.
 - **Idle connections still refused `/healthz` for a second after a burst.** They now yield at once while they hold over half of the slots.
 - **A TypeScript wallet that lost its store needed 7 to 28 s for its next payment**, during further faults. In the first run, seven wallets shared one thread, and three had not read their histories when it ended. The likely cause is one certificate for each payment, verified in JavaScript.
+
+## Failed incoming transfers
+
+A later run added an account that receives 5 failed transfers a second in turn with another, and wiped all gateways 8 times. Of 1,338 watch updates, 2 lacked such transfers, and every endpoint was honest.
+A new gateway's page states a `first_number` above the position, and the clients read that only after a failed replay. They now ask the other endpoints for earlier blocks. The same run then had no wrong update in 1,160.
+
+| If no endpoint has those blocks | Verdict |
+|---|---|
+| `IsComplete` false, or a watch that waits | Rejected. Without an archive, that is every statement from the genesis once the producers prune. Refunds and reconciliations would stop over transfers that moved no money |
+| **`FirstServedNumber`, with `IsComplete` unchanged** | Chosen. It costs one first page from each endpoint, and at most 3 s more if one is silent |
