@@ -349,6 +349,11 @@ One of five generators missed its start in four runs, which explains the offered
 Some gateways were still touching theirs when the load began. What the slow runs of both visits share is stolen time: 12 to 25% on average, against 4% in the run that carried 170,000/s.
 Blocks also held only 100,000 while the backlog was seconds deep and the producers were a third idle.
 
+A replay of those runs' timings through the block limit's estimator reproduced their block sizes, so the "first load" was its slow start ([declared-capacity.md](declared-capacity.md)).
+Its first fix (dc162a58) then met machines without AVX-512, for which 200,000/s is twice the capacity. Blocks swung between 262,144 and a few thousand, with gaps of 4.5 s, and only 29,000 receipts a second came within 8 s.
+
 ## 20,000 separate hosts
 
 **Question.** Do 20,000 real processes (`leaves-full-size.json`) start, keep one block a second and survive churn, and what grows with the pool's size that 4,000 did not show? One machine holds under 1,500.
+
+Two starts failed, each on traffic that grows with the pool and that the simulation had not provoked: [clock queries, and then survey results](queries-of-every-leaf.md).
