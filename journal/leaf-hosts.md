@@ -64,7 +64,7 @@ Measured with 1,000 leaves on 32 cores: envelope signatures are 38% of the CPU p
 |---|---|---|
 | Bucket data, without an active host | One, through mesh hosts. A producer uploads it once for a group of leaves | The leaf pulls it from its two producers, and then from the others |
 | Other messages to or from a producer, and votes without an active host | A producer's and a mesh host's, chosen at random | Producers repeat the request. A repetition after 250 ms or more also takes the pinned host's path |
-| Inclusion lists and other messages between hosts | The pinned host's, two other mesh hosts' and a producer's. Receipts take the pinned host's and one other | The sender repeats it |
+| Inclusion lists and other messages between hosts | The pinned host's, two other mesh hosts' and, with up to 512 leaves, a producer's. Receipts take the pinned host's and one other | The sender repeats it |
 | Fraud proofs and evidence | Every uplink offers them to its leaves | |
 
 A mesh host that has a producer's message for a leaf, and no link to that leaf, passes it to another uplink and to the leaf's pinned host.

@@ -56,6 +56,15 @@ Passing only what the coordinator has verified would delay a real list by at lea
 
 The seeds' pools are too small to reach these limits. A copy that filtered every round, queried 1 or 2 leaves in a round, and kept a sort for 10 ms per host passed 200 seeds with `-leaves`, and 100 with `-churn` too. So did `restart-all`, `old-disk` and `empty-disk` on real processes with 30 leaves.
 
+## Hosts' messages through the producers
+
+The third start (725e1ac3) had its first block 40 s after the first process, and a block every 1 to 2 s about a minute later. Under 5,000 phones a second, finality took 2.3 s, phones fell back to inclusion lists, and the chain did not recover.
+Each producer then forwarded 21,000 envelopes and 640 Mbit/s, mostly list proposals, and lost the others' heartbeats for the third time. The hosts' machines were 87% busy too.
+
+Every message between hosts took a producer's path as its fourth. No promise of a pool with over 512 leaves depends on it, since lists must form against the producers. So such a pool omits it.
+A total budget at each producer was rejected: the producer would still receive and verify everything, and dishonest hosts could use it up in a small pool, where that path is promised.
+The cost is that a leaf of a large pool needs a mesh uplink to take part in lists.
+
 ## A second fault of the first run
 
 `genesis test` pins one host, so all 19,000 leaves were to connect to one process. It was not listening, and by the budget of `descriptors.go` it had refused to start under a limit of 20,000 open files. In the run with 4,000 hosts, that one core had served every leaf's repeated list requests.

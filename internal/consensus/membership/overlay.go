@@ -21,6 +21,9 @@ const (
 	ProducerUplinkCount = 2
 )
 
+// MaxSmallLeafCount is the most leaves whose own messages one node can handle at once.
+const MaxSmallLeafCount = 512
+
 // If the address book pins no host, the hosts form defaultPinnedCount classes by their node ID, and one mesh
 // host of each is pinned. With 30% dishonest, all are in 1 network of 120.
 const defaultPinnedCount = 4
@@ -180,6 +183,9 @@ func (o *Overlay) IsLeaf(peer wire.Peer) bool { return o != nil && o.getLayout()
 
 // HasLeaves reports whether an admitted host is a leaf.
 func (o *Overlay) HasLeaves() bool { return o != nil && o.getLayout().leafCount > 0 }
+
+// IsLarge reports whether over MaxSmallLeafCount admitted hosts are leaves.
+func (o *Overlay) IsLarge() bool { return o != nil && o.getLayout().leafCount > MaxSmallLeafCount }
 
 // GetMaxRetryDelay returns the longest delay between two transmissions of a request that every leaf may send or get.
 // It grows with the leaves, because all their retries meet at the producers and pinned hosts (journal/cold-start.md).

@@ -18,7 +18,7 @@ const (
 	// A first repetition for at most maxEarlyDirectLeafCount leaves, or a later one for maxDirectLeafCount, takes their own
 	// answers. Those use all of the router's paths, and each costs the collector four messages and a verification.
 	maxEarlyDirectLeafCount = 64
-	maxDirectLeafCount      = 512
+	maxDirectLeafCount      = membership.MaxSmallLeafCount
 	// So does the last of every directAttemptPeriod attempts for any count, because every mesh host may be dishonest.
 	directAttemptPeriod = 6
 	// maxPartialSumCount bounds the sums of one message from one sender in a round, since each can cost a verification.

@@ -39,7 +39,8 @@ func (p *hopPlan) addRecipient(next hop, id uint32) {
 // chooseUplinkIndexes returns one index for each path of a message. Bucket data takes one path, because a leaf
 // can pull it from its producers. Any other message to or from a producer takes a producer's and a mesh host's, and its
 // repetition probably two others and the pinned host's. Messages between hosts must arrive against the producers, so they take the pinned
-// host's path and a mesh host's. Urgent ones also take a second mesh host's and a producer's.
+// host's path and a mesh host's. Urgent ones also take a second mesh host's, and a producer's unless the pool is
+// large, where that traffic would delay ordering (journal/queries-of-every-leaf.md).
 func (r *Router) chooseUplinkIndexes(envelope *wire.Envelope, priority wire.Priority, recipients []wire.Peer) []int {
 	random := rand.New(rand.NewPCG(r.options.Seed, envelope.Sequence))
 	hostIndex := firstHostIndex + random.IntN(pinnedIndex-firstHostIndex)
@@ -60,7 +61,11 @@ func (r *Router) chooseUplinkIndexes(envelope *wire.Envelope, priority wire.Prio
 		return indexes
 	}
 	// The pinned index is first, so that it is the one that remains of an uplink that repeats.
-	return []int{pinnedIndex, hostIndex, firstHostIndex + (hostIndex-firstHostIndex+1)%(pinnedIndex-firstHostIndex), random.IntN(firstHostIndex)}
+	indexes := []int{pinnedIndex, hostIndex, firstHostIndex + (hostIndex-firstHostIndex+1)%(pinnedIndex-firstHostIndex)}
+	if r.options.Overlay.IsLarge() {
+		return indexes
+	}
+	return append(indexes, random.IntN(firstHostIndex))
 }
 
 func (r *Router) planFirstHops(envelope *wire.Envelope, priority wire.Priority, recipients []wire.Peer) *hopPlan {

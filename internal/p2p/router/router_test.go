@@ -224,3 +224,17 @@ func TestOneLeafCannotUseAnotherLeafsForwardingBudget(t *testing.T) {
 	sendToProducers(firstLeaf + 1)
 	c.requireDelivered(t, 0, delivery{firstLeaf + 1, message})
 }
+
+func TestMessagesBetweenHostsTakeAProducersPathOnlyInASmallPool(t *testing.T) {
+	for leafCount, expected := range map[int]bool{membership.MaxSmallLeafCount: true, membership.MaxSmallLeafCount + 1: false} {
+		options := testchain.NewOptions()
+		options.ProducerCount, options.HostCount = int(firstHost), int(firstLeaf-firstHost)+leafCount
+		options.CheckerCount = uint32(options.HostCount)
+		chain := testchain.New(options).Chain
+		overlay := membership.NewChainDirectory(chain).NewOverlay(func(peer wire.Peer) bool { return peer < firstLeaf }, nil)
+		r := New(Options{Chain: chain, Self: firstLeaf, Overlay: overlay, Loop: looptest.NewScheduler(1).NewLoop()})
+		if indexes := r.chooseUplinkIndexes(&wire.Envelope{}, wire.Urgent, []wire.Peer{firstLeaf + 1}); (slices.Min(indexes) < firstHostIndex) != expected {
+			t.Errorf("with %d leaves the uplink indexes are %v, expected a producer's: %t", leafCount, indexes, expected)
+		}
+	}
+}
