@@ -1,6 +1,7 @@
 package producer_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -44,6 +45,36 @@ func (n *network) stutter(index int) {
 	n.scheduler.After(250*time.Millisecond, func() { n.stutter(index) })
 }
 
+// stealTime pauses a producer for exponentially distributed times with a mean of meanPause, which total percent of its time.
+func (n *network) stealTime(index int, meanPause time.Duration, percent float64) {
+	random := n.scheduler.Random()
+	pause := time.Duration(random.ExpFloat64() * float64(meanPause))
+	n.nodes[index].loop.Pause()
+	n.scheduler.After(pause, n.nodes[index].loop.Resume)
+	n.scheduler.After(pause+time.Duration(random.ExpFloat64()*float64(meanPause)*(100/percent-1)), func() { n.stealTime(index, meanPause, percent) })
+}
+
+// A seal takes about 125 ms here. The body is due after 40 ms, and arrives after 210.
+func TestProposalWithinTwiceTheTimeToASealIsDecidedInItsRound(t *testing.T) {
+	n := newNetwork(t, 4, func(options *testchain.Options) { options.BlockIntervalMS, options.PipelineDepth = 50, 2 })
+	n.setRoundTrip(80 * time.Millisecond)
+	const lateHeight = 45
+	var first *wire.ProposalBody
+	n.links.ExtraDelay = func(_, _ wire.Peer, message wire.Message) time.Duration {
+		if body, isBody := message.(*wire.ProposalBody); isBody && body.Header.Height == lateHeight {
+			if first = cmp.Or(first, body); body.Header == first.Header {
+				return 170 * time.Millisecond
+			}
+		}
+		return 0
+	}
+	n.startAll()
+	n.waitForBlocks(lateHeight+1, 20*time.Second)
+	if final, _ := n.nodes[0].records.GetCertificate(lateHeight); final.Header != first.Header {
+		t.Errorf("the final block at height %d started %d ms after the first proposal, expected that proposal", lateHeight, final.Header.TimestampMS-first.Header.TimestampMS)
+	}
+}
+
 // TestMeasureRegionalLatency prints the time from a transfer's arrival at the leader to the first commit of its block.
 func TestMeasureRegionalLatency(t *testing.T) {
 	if *regionalDuration == 0 {
@@ -55,6 +86,12 @@ func TestMeasureRegionalLatency(t *testing.T) {
 		"remote stutters":  func(n *network) { n.stutter(2) },
 		"leader killed":    func(n *network) { n.crash(n.getLeader()) },
 		"leader paused":    func(n *network) { n.nodes[n.getLeader()].loop.Pause() },
+		"stolen time": func(n *network) {
+			// These are the shares of a run at full size (journal/receipt-wait.md).
+			for index, percent := range []float64{4, 43, 7, 3, 27, 51, 10, 36} {
+				n.stealTime(index, time.Duration(percent*0.6*float64(time.Millisecond)), percent)
+			}
+		},
 		"site paused": func(n *network) {
 			leader := n.getLeader()
 			n.nodes[leader].loop.Pause()

@@ -38,16 +38,16 @@ func (s *Session) isLeaderSuspected() bool {
 // starts at the measured one and doubles with each late proposal, up to Options.ProposeTimeout. It grows beyond that
 // once more rounds have failed than faulty leaders explain.
 func (s *Session) startTimeout(timeout ordering.StartTimeout) {
-	divisor, dueDelay := time.Duration(shortTimeoutDivisor), time.Duration(0)
+	measured, divisor, dueDelay := s.options.Liveness.GetTimeout(), time.Duration(shortTimeoutDivisor), time.Duration(0)
 	if timeout.Kind == ordering.ProposeTimeout {
-		divisor, dueDelay = 1, max(s.dueTime-s.Loop.Elapsed(), 0)
+		measured, divisor, dueDelay = s.options.Liveness.GetProposalTimeout(), 1, max(s.dueTime-s.Loop.Elapsed(), 0)
 		s.waitStartTime = s.Loop.Elapsed() + dueDelay
 		s.Loop.Post(s.SuspectLeader)
 		if failed := timeout.Round - 1; failed >= 0 {
 			s.options.Liveness.ObserveFailedRound(s.Epoch, s.Height, failed, s.GetLeaderIndex(failed))
 		}
 	}
-	base := min(s.options.Liveness.GetTimeout()<<min(s.lateProposalCount, 8), s.options.ProposeTimeout)
+	base := min(measured<<min(s.lateProposalCount, 8), s.options.ProposeTimeout)
 	if growth := min(int(timeout.Round)-s.Epoch.GetFaultLimit(), 1000); growth > 0 {
 		base = max(min(s.options.ProposeTimeout*time.Duration(2+growth)/2, maxTimeout), s.options.ProposeTimeout)
 	}

@@ -21,6 +21,10 @@ const (
 	minTimeout      = 50 * time.Millisecond
 )
 
+// proposalPercent of the median time to a seal is the least wait for a proposal. A proposal that arrives at about its
+// timeout splits the prevotes, and the block is then sealed three such times later (journal/receipt-wait.md).
+const proposalPercent = 200
+
 type delaySample struct {
 	leader wire.Peer
 	delay  time.Duration
@@ -86,5 +90,10 @@ func (t *Table) ObserveSeal(leader wire.Peer, delay time.Duration) {
 	t.sealDelays.addSample(delaySample{leader, delay}, t.GetCurrentEpoch().GetFaultLimit())
 }
 
-// GetTimeout returns the longest wait for the proposal of a small block.
+// GetTimeout returns the measured timeout, from which the waits for votes and the limit for late producers follow.
 func (t *Table) GetTimeout() time.Duration { return t.timeout }
+
+// GetProposalTimeout returns the longest wait for the proposal of a small block.
+func (t *Table) GetProposalTimeout() time.Duration {
+	return min(max(t.timeout, t.sealDelays.getMedian()*proposalPercent/100), t.maxTimeout)
+}
