@@ -5,6 +5,7 @@ Each entry records one design decision: the problem, the options that were tried
 ## Measurements
 
 - [Where the time goes](where-the-time-goes.md)
+- [A receipt's wait, part by part](receipt-wait.md)
 - [Baseline](baseline.md)
 - [Comparison with CometBFT](cometbft-comparison.md)
 - [Runs on 100, 300 and 1,000 machines](separate-machines.md)

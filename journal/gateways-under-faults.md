@@ -40,7 +40,7 @@ The medians and the p99 with the slow producer are almost surely the first rule'
 The lost site's phones pay 100 ms, because each now tries the dead gateway first. The generator's phones have no memory of failures, where a running app avoids it for 10 s.
 
 **One run of each commit had gateways 1.5 to 2 s late, with normal finality.** That load began 17 s after the nodes, when gateways may still have been catching up after their snapshot.
-In five loads of 500 phones/s with warm gateways, on a busy machine, no gateway lagged so. The cause is not confirmed.
+In five loads of 500 phones/s with warm gateways, on a busy machine, no gateway lagged so. [Later runs](receipt-wait.md) reproduced it with gateways that were still loading.
 
 **What remains of a site's loss is its first blocks**, with a gap of 250 to 420 ms. This site holds 30% of the stake, so afterwards every block needs the most remote hosts, and finality takes 152 ms in place of 85.
 

@@ -119,7 +119,7 @@ f is the count of producers that may be faulty.
 | Subject | Rule |
 |---|---|
 | Delay | The time until a producer has returned a heartbeat's nonce and reached its height, at about the 94th percentile of the last 2.5 s |
-| Leader timeout | At least 50 ms, four times the median proposal delay, and four times the own time to validate the last block, up to `propose_timeout_ms`. Large blocks get more |
+| Leader timeout | At least 50 ms, four times the median proposal delay, and four times the own time to validate the last block, up to `propose_timeout_ms`. Large blocks get more. A proposal also gets [twice the median time to a seal](receipt-wait.md) |
 | Late | The delay exceeds that of the fastest quorum by one leader timeout. A producer prevotes nil at once if the leader is silent, and after round 0 also if it is late |
 | Nominee of a turn | The first producer from the owner on that at most 2f report as late. A voter accepts it if over f report each one before it |
 | Nominee of another height | The producer with the shortest reported delay, without the f longest reports, among those whose index equals the term modulo f + 1 |
