@@ -68,6 +68,13 @@ No signing rule or quorum changes. Each rule only delays a message or selects it
 In `TestWholeHostsSurviveFaults` with 5,000 hosts and four pinned ones, two lists each took 0.61 and 0.85 s, 1.06 and 1.37 s with 30% of the mesh hosts faulty, and 1.93 and 1.81 s with only the pinned ones honest.
 That last case took over 3 s before, and 2.79 s without the rule for the confirmations' route.
 
+The rules slow a list against dishonest mesh hosts. In a temporary variant of that test, with three lists a run and blocks of 50 ms to 1 s, every list formed:
+
+| Fault | Hosts | Before (94414429) | After (d256f350) |
+|---|---|---|---|
+| Every mesh host corrupts its sums, so only direct answers count | 400 and 535 | 1.3 to 1.5 s | 2.2 to 3.0 s |
+| Only the pinned hosts are honest | 800 | 1.4 to 1.6 s | 1.7 to 2.1 s |
+
 ## Limits
 
 **A pool without the CPU time for one list a second still collapses.** Its lists miss their window, and their transfers are repeated with each block. With 120 hosts at 100 times their CPU time, 8 transfers took 1.9 to over 10 s, and finality 11 s.
