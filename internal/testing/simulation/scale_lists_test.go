@@ -16,8 +16,8 @@ var (
 )
 
 // startDenseRun returns a network whose leaves have attached, and are then slowed as if they shared their cores.
-func startDenseRun(t *testing.T, meanSlowdown int) *scaleRun {
-	r := &scaleRun{scaleNetwork: newScaleNetwork(*denseHostsFlag, hostsWhole), T: t}
+func startDenseRun(t *testing.T, hostCount, meanSlowdown int) *scaleRun {
+	r := &scaleRun{scaleNetwork: newScaleNetwork(hostCount, hostsWhole), T: t}
 	r.waitForBlock(30*time.Second, "from the last first start to a final block")
 	r.scheduler.RunFor(3 * time.Second)
 	for _, p := range r.processes[r.meshSize:] {
@@ -77,7 +77,7 @@ func (r *scaleRun) requestListsPeriodically(count int, timeout time.Duration) (d
 func TestSlowLeavesFormAListEveryTwoSeconds(t *testing.T) {
 	const listCount, limit = 4, 3 * time.Second
 	t.Parallel()
-	r := startDenseRun(t, *denseSlowdownFlag)
+	r := startDenseRun(t, *denseHostsFlag, *denseSlowdownFlag)
 	r.logPeriodCost("with lists", func() {
 		if durations := r.requestListsPeriodically(listCount, 2*limit); slices.Max(durations) > limit {
 			t.Errorf("the lists took %v, expected at most %s", durations, limit)
@@ -87,11 +87,29 @@ func TestSlowLeavesFormAListEveryTwoSeconds(t *testing.T) {
 
 // These leaves have the CPU time for the blocks and one list every 2 s, but not for the repetitions of a late list.
 func TestKnownBugRepeatedListsOverloadLeavesWithLittleSpareCPU(t *testing.T) {
-	const meanSlowdown, listCount, limit = 110, 3, 3 * time.Second
+	const hostCount, meanSlowdown, listCount, limit = 120, 110, 3, 3 * time.Second
 	t.Parallel()
 	var violation error
-	if durations := startDenseRun(t, meanSlowdown).requestListsPeriodically(listCount, limit); slices.Max(durations) >= limit {
+	if durations := startDenseRun(t, hostCount, meanSlowdown).requestListsPeriodically(listCount, limit); slices.Max(durations) >= limit {
 		violation = fmt.Errorf("the lists took %v or longer, expected less than %s", durations, limit)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// Full lists keep their rate of 16 a second however slow the pool is, and wallets request more while blocks are late.
+func TestKnownBugFullListsOfManyWalletsStallSlowLeaves(t *testing.T) {
+	const hostCount, meanSlowdown, walletCount, duration, minBlockCount = 60, 60, 800, 5 * time.Second, 4
+	t.Parallel()
+	r := startDenseRun(t, hostCount, meanSlowdown)
+	for wallet := range uint64(walletCount) {
+		_, err := r.processes[scaleProducerCount].host.SubmitForInclusion(r.newTransfer(wallet), nil, fmt.Sprint("wallet-", wallet))
+		assertSuccess(err)
+	}
+	firstCount := len(r.finalityTimes)
+	r.scheduler.RunFor(duration)
+	var violation error
+	if count := len(r.finalityTimes) - firstCount; count < minBlockCount {
+		violation = fmt.Errorf("%d blocks became final in %s, expected at least %d", count, duration, minBlockCount)
 	}
 	knownbug.ExpectFailure(t, violation)
 }
