@@ -80,3 +80,8 @@ The rules slow a list against dishonest mesh hosts. In a temporary variant of th
 **A pool without the CPU time for one list a second still collapses.** Its lists miss their window, and their transfers are repeated with each block. With 120 hosts at 100 times their CPU time, 8 transfers took 1.9 to over 10 s, and finality 11 s.
 It was below 1 s again after 5 blocks, and after 8 while late repetitions were 1 s apart. At 130 times it was 1.5 s after 20 s, against 16 s.
 Three networks of 208 processes, each on 10 virtual cores of which the hypervisor took about 40%, formed 3 of 10 lists with the new rules, and finality reached 5 to 16 s.
+
+**Full lists are exempt from the step time.** With 20,000 processes and most of these rules, finality took 2.3 s under 5,000 phones a second. The phones fell back to lists, each producer
+forwarded 21,000 envelopes a second, and the network did not recover. Pacing full lists in a large pool is the next step. It would lower the lists' capacity from 1,024 transfers a second to about 170.
+
+`list-load`, whose transfers are always new, is unchanged on 32 idle cores: a list's p99 was 500 to 514 ms in three runs, against 511 and 564.
