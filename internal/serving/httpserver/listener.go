@@ -16,9 +16,14 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/sitarapay/bucketchain/api"
 )
+
+// refusalRatePerCore refusals a second take about a third of a core. Further connections stay in the kernel, which drops
+// them, because their refusals would take the time of the requests that can be served (journal/refusal-rate.md).
+const refusalRatePerCore = 10_000
 
 var (
 	errTooManyConnections = api.NewError(api.CodeOverloaded, "max_connections, or this client's share of it, is reached")
@@ -48,6 +53,8 @@ type limitedListener struct {
 	arrivals       *arrivalQueue
 	idle           *idleConnections
 	refusalCount   prometheus.Counter
+	// refusals limits the accepted connections that cause a refusal.
+	refusals *rate.Limiter
 	// responses holds the results of encodeRefusal. It is empty with TLS, whose handshake would cost more than the request.
 	responses map[*api.Error][]byte
 	// allowedClients is empty to allow all.
@@ -67,9 +74,15 @@ type acceptResult struct {
 	err        error
 }
 
+// newRefusalLimiter allows refusalRatePerCore, with a burst of 100 ms.
+func newRefusalLimiter() *rate.Limiter {
+	refusalRate := refusalRatePerCore * min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+	return rate.NewLimiter(rate.Limit(refusalRate), refusalRate/10)
+}
+
 func (s *Server) newLimitedListener(listener *socketListener) *limitedListener {
 	l := &limitedListener{
-		socketListener: listener, connections: s.connections, arrivals: s.arrivals, idle: &s.idle, refusalCount: s.refusedConnections,
+		socketListener: listener, connections: s.connections, arrivals: s.arrivals, idle: &s.idle, refusalCount: s.refusedConnections, refusals: s.refusals,
 		responses: map[*api.Error][]byte{}, maxConnections: s.options.Settings.MaxConnections, isYielding: s.checker != nil, ready: make(chan acceptResult),
 	}
 	if s.tlsConfig == nil {
@@ -102,6 +115,7 @@ func (l *limitedListener) acceptConnections() {
 		for !hasSlot && l.idle.closeOldest(l.maxConnections) {
 			hasSlot = l.connections.tryAcquire(client, 1)
 		}
+		causesRefusal := !hasSlot
 		switch {
 		case !hasSlot:
 			accepted.readAvailable()
@@ -109,7 +123,10 @@ func (l *limitedListener) acceptConnections() {
 		case l.arrivals.tryStart():
 			go l.waitForData(accepted, client, nil, false)
 		default:
-			l.arrivals.push(func(refusal *api.Error) { l.resolveConnection(accepted, client, refusal) })
+			causesRefusal = l.arrivals.push(func(refusal *api.Error) { l.resolveConnection(accepted, client, refusal) })
+		}
+		if causesRefusal {
+			_ = l.refusals.Wait(l.ctx) // It fails only after Close.
 		}
 	}
 }

@@ -95,6 +95,7 @@ func TestRefusalOfALargeBodyKeepsTheConnection(t *testing.T) {
 func TestReadTimeoutStartsAtTheFirstByte(t *testing.T) {
 	f := newFixture(t, api.RoleProducer, func(options *Options) { options.Settings.ReadTimeoutMS = 300 })
 	unused := f.openConnection("")
+	f.waitForConnections(1)
 	// The server closes this later connection once read_timeout_ms has elapsed.
 	requireValue(io.ReadAll(f.openConnection("GET /healthz")))
 	requireValue(io.WriteString(unused, "GET /healthz HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n"))

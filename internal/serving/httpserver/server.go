@@ -85,8 +85,8 @@ type Server struct {
 	traces             tracer
 	// stopping is closed when shutdown begins, which releases waiters and event streams.
 	stopping chan struct{}
-	// unreadyCloses applies maxUnreadyCloseRate.
-	unreadyCloses *rate.Limiter
+	// unreadyCloses applies maxUnreadyCloseRate, and refusals applies refusalRatePerCore.
+	unreadyCloses, refusals *rate.Limiter
 }
 
 // New returns a server that does not listen yet.
@@ -112,6 +112,7 @@ func New(options Options) (*Server, error) {
 		syncs:            make(workerPool, 1),
 		feeds:            newFairSemaphore(settings.MaxGatewayFeeds),
 		unreadyCloses:    rate.NewLimiter(maxUnreadyCloseRate, maxUnreadyCloseRate),
+		refusals:         newRefusalLimiter(),
 		connections:      newFairSemaphore(settings.MaxConnections),
 		requests:         semaphore.NewWeighted(int64(settings.MaxConnections)),
 		waiters:          newFairSemaphore(settings.MaxWaiters),

@@ -70,7 +70,8 @@ func TestLargeBodiesAreRefusedWhileTheirMemoryIsInUse(t *testing.T) {
 
 func TestConnectionsBeyondTheLimitAreRefused(t *testing.T) {
 	f := newFixture(t, api.RoleProducer, func(options *Options) { options.Settings.MaxConnections = 1 })
-	first := f.openConnection("")
+	first := f.openConnection("GET /v1/transactions/" + paymentID.String() + "?wait=final&timeout=30s HTTP/1.1\r\nHost: node\r\n\r\n")
+	<-f.lookups
 	f.requireFailure(f.sendRaw(""), api.CodeOverloaded)
 	first.Close()
 	for f.server.connections.getUsed() > 0 {

@@ -95,8 +95,8 @@ func (q *arrivalQueue) takeCredit() bool {
 	return q.credit >= 0
 }
 
-// push queues a request for which tryStart has failed.
-func (q *arrivalQueue) push(resolve func(refusal *api.Error)) {
+// push queues a request for which tryStart has failed, and reports whether that displaces an older one.
+func (q *arrivalQueue) push(resolve func(refusal *api.Error)) (isOverfull bool) {
 	now := time.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -105,6 +105,17 @@ func (q *arrivalQueue) push(resolve func(refusal *api.Error)) {
 		go q.pollArrivals()
 	}
 	q.arrivals.PushBack(&arrival{now, resolve})
+	return q.isOverfull(now)
+}
+
+// isOverloaded needs the mutex.
+func (q *arrivalQueue) isOverloaded(now time.Time) bool {
+	return now.Sub(q.lastRefusalTime) < overloadTimeout
+}
+
+// isOverfull reports whether an overload's rate of starts cannot serve the queue within maxQueueDelay. It needs the mutex.
+func (q *arrivalQueue) isOverfull(now time.Time) bool {
+	return q.isOverloaded(now) && q.arrivals.Len() > max(int(q.startCount), runnablePerCore)
 }
 
 // addStarts counts starts at now. It needs the mutex.
@@ -116,9 +127,8 @@ func (q *arrivalQueue) addStarts(count int, now time.Time) {
 // removeExpired returns the arrivals that cannot start within maxQueueDelay, and their refusal. In an overload the rate of
 // starts tells that in advance. It needs the mutex.
 func (q *arrivalQueue) removeExpired(now time.Time) (expired []*arrival, refusal *api.Error) {
-	isOverloaded := now.Sub(q.lastRefusalTime) < overloadTimeout
 	for oldest := q.arrivals.Front(); oldest != nil; oldest = q.arrivals.Front() {
-		if now.Sub(oldest.Value.(*arrival).time) <= maxQueueDelay && (!isOverloaded || q.arrivals.Len() <= max(int(q.startCount), runnablePerCore)) {
+		if now.Sub(oldest.Value.(*arrival).time) <= maxQueueDelay && !q.isOverfull(now) {
 			break
 		}
 		expired = append(expired, q.arrivals.Remove(oldest).(*arrival))
@@ -126,7 +136,7 @@ func (q *arrivalQueue) removeExpired(now time.Time) (expired []*arrival, refusal
 	if len(expired) == 0 {
 		return nil, nil
 	}
-	if !isOverloaded {
+	if !q.isOverloaded(now) {
 		q.firstRefusalTime = now
 	}
 	q.lastRefusalTime = now

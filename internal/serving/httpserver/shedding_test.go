@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,6 +17,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -38,6 +42,15 @@ func (f *fixture) openQueuedConnection(text string) net.Conn {
 	f.server.arrivals.mutex.Lock()
 	defer f.server.arrivals.mutex.Unlock()
 	return f.openConnection(text)
+}
+
+// waitForConnections returns once the server holds count connections. Linux delays the accept of one without data.
+func (f *fixture) waitForConnections(count int64) {
+	for deadline := time.Now().Add(time.Minute); f.server.connections.getUsed() < count; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.t.Fatalf("the server has %d connections, expected %d", f.server.connections.getUsed(), count)
+		}
+	}
 }
 
 func formatSubmission(body string) string {
@@ -162,6 +175,7 @@ func TestNewConnectionTakesTheSlotOfAnIdleOne(t *testing.T) {
 		waiter := f.openConnection("GET /v1/transactions/" + paymentID.String() + "?wait=final&timeout=30s HTTP/1.1\r\nHost: node\r\n\r\n")
 		<-f.lookups
 		f.openConnection(text)
+		f.waitForConnections(2)
 		for deadline := time.Now().Add(20 * time.Second); f.CheckHealth(t.Context()) != nil; time.Sleep(minIdleTime / 10) {
 			if time.Now().After(deadline) {
 				t.Fatalf("an idle connection that sent %q keeps its slot", text)
@@ -215,6 +229,7 @@ func TestShedConnectionGetsItsRefusalAfterItsWholeRequest(t *testing.T) {
 		f := newFixture(t, api.RoleProducer)
 		f.setOverloaded()
 		connection := f.openConnection(request[:sentCount])
+		f.waitForConnections(1)
 		// The queue is in order of arrival, so this answer follows the first connection's expiry.
 		readResponse(f.openConnection("GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n"))
 		requireValue(io.WriteString(connection, request[sentCount:]))
@@ -222,6 +237,38 @@ func TestShedConnectionGetsItsRefusalAfterItsWholeRequest(t *testing.T) {
 		requireValue(io.WriteString(connection, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n"))
 		if received := readResponse(connection); received.status != http.StatusOK {
 			t.Errorf("status of the next request after %d early bytes is %d", sentCount, received.status)
+		}
+	}
+}
+
+func TestConnectionsBeyondTheRefusalRateStayInTheKernel(t *testing.T) {
+	const probe = "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n"
+	for name, maxConnections := range map[string]int{"max_connections": 1, "arrival queue": 1000} {
+		f := newFixture(t, api.RoleProducer, func(options *Options) { options.Settings.MaxConnections = maxConnections })
+		readResponse(f.openConnection("GET /metrics HTTP/1.1\r\nHost: node\r\n\r\n")) // A scraper keeps its slot.
+		queue := f.server.arrivals
+		queue.mutex.Lock()
+		// Without a poll, nothing ends this overload or shortens the full queue.
+		queue.isPolling, queue.lastRefusalTime = true, time.Now().Add(time.Hour)
+		for range runnablePerCore {
+			queue.arrivals.PushBack(&arrival{})
+		}
+		queue.mutex.Unlock()
+		f.server.refusals.SetLimit(rate.Every(time.Hour))
+		f.server.refusals.SetBurst(1)
+		// The first takes the burst, and the accept loop waits after the second.
+		for range 2 {
+			f.openConnection(probe)
+		}
+		for deadline := time.Now().Add(time.Minute); f.server.refusals.Tokens() > -0.5; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("%s: the refusals took no tokens", name)
+			}
+		}
+		connection := f.openConnection(probe)
+		requireSuccess(connection.SetReadDeadline(time.Now().Add(200 * time.Millisecond)))
+		if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("%s: the read of a third connection gave %v, expected a timeout", name, err)
 		}
 	}
 }

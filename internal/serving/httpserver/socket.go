@@ -33,6 +33,9 @@ func newSocketListener(listener net.Listener) (*socketListener, error) {
 		return nil, err
 	}
 	raw, _ := file.SyscallConn() // It fails only for a nil file.
+	if err := deferAccepts(raw); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
 	return &socketListener{file: file, raw: raw, address: listener.Addr()}, nil
 }
 

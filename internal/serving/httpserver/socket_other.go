@@ -14,3 +14,6 @@ func acceptDescriptor(listener int) (int, syscall.Sockaddr, error) {
 	}
 	return descriptor, address, err
 }
+
+// deferAccepts does nothing, because only Linux has TCP_DEFER_ACCEPT.
+func deferAccepts(syscall.RawConn) error { return nil }
