@@ -218,7 +218,10 @@ func (b *batch) applyRefusals(refusals []*api.Error) {
 		if refusal == nil {
 			transfer.admissionOffset = cmp.Or(transfer.admissionOffset, elapsed)
 		} else if !transfer.wasRefused {
-			transfer.wasRefused, firstRefusals = true, append(firstRefusals, transfer.offset)
+			// The refusal of a resend that follows an admission is not the node's first answer.
+			if transfer.wasRefused = true; transfer.admissionOffset == 0 {
+				firstRefusals = append(firstRefusals, transfer.offset)
+			}
 		}
 		if transfer.refusal, transfer.mayBePending = "", transfer.mayBePending || refusal == nil; refusal != nil {
 			transfer.refusal, transfer.isBlocked = refusal.Code, b.isResend && refusal.Cause == api.CauseNonceGap

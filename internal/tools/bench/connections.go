@@ -12,12 +12,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/time/rate"
 )
 
 // maxConnectionCount is below the count of Linux's ephemeral ports.
 const minConnectionCount, maxConnectionCount = 64, 28_000
+
+// maxConnectTime is the time after which a submission without a connection counts as refused: a full accept queue drops its SYN.
+const maxConnectTime = 200 * time.Millisecond
 
 // getConnectionLimit returns the count of connections that the load may hold, given the limit on open files.
 func getConnectionLimit(endpointCount int) (int, error) {
@@ -34,14 +38,20 @@ type connectionBudget struct {
 	retries *rate.Limiter
 	// slots has one element for each connection. A semaphore.Weighted would queue thousands of phones at its mutex.
 	slots chan struct{}
-	// running is a ring, in order of start, of the functions that suspend the running phones. It has no lock, because the
+	// running is a ring, in order of start, of the running phones. It has no lock, because the
 	// garbage collector takes quadratic time for the thousands of goroutines that would wait for one.
-	running                              [1 << 20]atomic.Pointer[context.CancelFunc]
+	running                              [1 << 20]atomic.Pointer[runningPhone]
 	oldestIndex, nextIndex, runningCount atomic.Int64
 	// refusedIndexes holds the indexes in running of the phones whose transfer overload has refused. Those are suspended
 	// first, because suspending a phone that waits for its receipt would understate the goodput.
 	refusedIndexes                chan int64
 	suspensionCount, requestCount atomic.Uint64
+}
+
+type runningPhone struct {
+	suspend context.CancelFunc
+	// submissionCount counts the submissions that have a connection and no response.
+	submissionCount atomic.Int32
 }
 
 func newConnectionBudget(limit int, retryRate uint) *connectionBudget {
@@ -55,10 +65,10 @@ func (b *connectionBudget) admitResumption() bool {
 }
 
 // addPhone registers a running phone, which must call suspendPhone with index when it stops.
-func (b *connectionBudget) addPhone(suspend context.CancelFunc) (index int64) {
+func (b *connectionBudget) addPhone(phone *runningPhone) (index int64) {
 	index = b.nextIndex.Add(1) - 1
 	b.suspendPhone(index)
-	b.running[index%int64(len(b.running))].Store(&suspend)
+	b.running[index%int64(len(b.running))].Store(phone)
 	if b.runningCount.Add(1) > b.limit {
 		b.suspendOldestPhone()
 	}
@@ -87,17 +97,18 @@ func (b *connectionBudget) popRefusedIndex() (index int64, exists bool) {
 }
 
 func (b *connectionBudget) suspendPhone(index int64) (wasRunning bool) {
-	suspend := b.running[index%int64(len(b.running))].Swap(nil)
-	if suspend != nil {
+	phone := b.running[index%int64(len(b.running))].Swap(nil)
+	if phone != nil {
 		b.runningCount.Add(-1)
-		(*suspend)()
+		phone.suspend()
 	}
-	return suspend != nil
+	return phone != nil
 }
 
 func (b *connectionBudget) suspendOldestPhone() {
 	for index, exists := b.popRefusedIndex(); exists; index, exists = b.popRefusedIndex() {
-		if b.nextIndex.Load()-index <= int64(len(b.running)) && b.suspendPhone(index) {
+		phone := b.running[index%int64(len(b.running))].Load()
+		if phone != nil && phone.submissionCount.Load() == 0 && b.nextIndex.Load()-index <= int64(len(b.running)) && b.suspendPhone(index) {
 			return
 		}
 	}
@@ -124,9 +135,22 @@ func (b *connectionBudget) acquireSlot(ctx context.Context) error {
 	}
 }
 
+// sendSubmission is sendRequest for a submission of phone, which has index in running.
+func (b *connectionBudget) sendSubmission(request *http.Request, phone *runningPhone, index int64) (*http.Response, error) {
+	connectTimer := time.AfterFunc(maxConnectTime, func() { b.markRefused(index) })
+	defer connectTimer.Stop()
+	var count int32
+	defer func() { phone.submissionCount.Add(-count) }()
+	return b.sendRequest(request, func() {
+		connectTimer.Stop()
+		count = 1
+		phone.submissionCount.Add(count)
+	})
+}
+
 // sendRequest sends request over a new HTTP/1.1 connection, on the caller's goroutine. An http.Transport for each phone
-// needs three more goroutines for each connection (journal/phone-load.md).
-func (b *connectionBudget) sendRequest(request *http.Request) (*http.Response, error) {
+// needs three more goroutines for each connection (journal/phone-load.md). onConnect may be nil.
+func (b *connectionBudget) sendRequest(request *http.Request, onConnect func()) (*http.Response, error) {
 	ctx := request.Context()
 	b.requestCount.Add(1)
 	if err := b.acquireSlot(ctx); err != nil {
@@ -136,6 +160,9 @@ func (b *connectionBudget) sendRequest(request *http.Request) (*http.Response, e
 	if err != nil {
 		<-b.slots
 		return nil, err
+	}
+	if onConnect != nil {
+		onConnect()
 	}
 	closeConnection := sync.OnceFunc(func() {
 		// A reset in place of a FIN leaves no port in TIME_WAIT.

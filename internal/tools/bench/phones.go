@@ -104,24 +104,29 @@ func (r *runner) attemptDelivery(ctx context.Context, deadline time.Time, transf
 	_ = protocol.Decode(transfer.encoded, &phone.Transfer) // the encoding is the generator's own
 	ctx, suspend := context.WithDeadline(ctx, deadline)
 	defer suspend()
+	running := &runningPhone{suspend: suspend}
+	index := r.connections.addPhone(running)
+	defer r.connections.suspendPhone(index)
 	var hasSent atomic.Bool
 	phone.HTTPClient = &http.Client{CheckRedirect: r.httpClient.CheckRedirect, Transport: promhttp.RoundTripperFunc(func(request *http.Request) (*http.Response, error) {
 		if hasSent.Swap(true) && !r.connections.retries.Allow() {
 			suspend()
 			return nil, context.Canceled
 		}
-		return r.connections.sendRequest(request)
+		if request.URL.Path == "/v1/transactions" {
+			return r.connections.sendSubmission(request, running, index)
+		}
+		return r.connections.sendRequest(request, nil)
 	})}
-	index := r.connections.addPhone(suspend)
-	defer r.connections.suspendPhone(index)
 	var firstRefusal sync.Once
 	phone.OnSkipped, phone.OnError = recordReceipt, func(err error) {
 		r.recorder.recordWrongAnswer(err)
-		if code := client.GetErrorCode(err); code != "" {
+		code := client.GetErrorCode(err)
+		if code == api.CodeOverloaded {
+			r.connections.markRefused(index)
+		}
+		if code != "" {
 			firstRefusal.Do(func() {
-				if code == api.CodeOverloaded {
-					r.connections.markRefused(index)
-				}
 				if !transfer.wasRefused {
 					transfer.wasRefused = true
 					r.recorder.recordRefusals(transfer.offset)

@@ -50,11 +50,28 @@ func TestRefusedPhonesAreSuspendedBeforeOlderOnes(t *testing.T) {
 	budget := newConnectionBudget(3, 1)
 	var suspended []int
 	for phone := range 5 {
-		if index := budget.addPhone(func() { suspended = append(suspended, phone) }); phone == 1 {
+		if index := budget.addPhone(&runningPhone{suspend: func() { suspended = append(suspended, phone) }}); phone == 1 {
 			budget.markRefused(index)
 		}
 	}
 	if !slices.Equal(suspended, []int{1, 0}) {
 		t.Errorf("suspended phones are %v, expected [1 0]", suspended)
+	}
+}
+
+func TestRefusedPhoneWhoseRetryAwaitsItsResponseIsNotSuspendedFirst(t *testing.T) {
+	budget := newConnectionBudget(3, 1)
+	var suspended []int
+	for number := range 4 {
+		phone := &runningPhone{suspend: func() { suspended = append(suspended, number) }}
+		if number == 1 {
+			phone.submissionCount.Store(1)
+		}
+		if index := budget.addPhone(phone); number == 1 || number == 2 {
+			budget.markRefused(index)
+		}
+	}
+	if !slices.Equal(suspended, []int{2}) {
+		t.Errorf("suspended phones are %v, expected [2]", suspended)
 	}
 }
