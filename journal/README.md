@@ -37,6 +37,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Overload](overload.md)
 - [Shedding phones by queueing delay](load-shedding.md)
 - [Cheap and prompt refusals](cheap-refusals.md)
+- [A limit on the rate of refusals](refusal-rate.md)
 - [Mempool](mempool.md)
 - [The mempool's cost](mempool-cost.md)
 - [Waiting for receipts](receipt-waiters.md)

@@ -81,6 +81,8 @@ In every run of the script, the p99 was at most 1.11 s from 3 s after the load's
 
 ## What stands in the way
 
+[A later entry](refusal-rate.md) measures these causes, and limits the rate of refusals.
+
 - **Ten times a gateway's capacity.** Refusals go before starts, and at 30,000 a second they probably take most of the core. The generator also suspended nearly every phone. Untried: a least share for starts, which leaves the excess to the kernel without an answer.
 - **One core after a stall.** The retries of late phones make new ones late. Starting new payments before `stall=wait` and polls gave a p99 of 1.3, 5.4 and 15 s against 2.0, 3.6 and 13.9 s on a machine with a load average of 70 to 190. It was not kept, and needs a quiet machine.
 - **The first flood on a slow network.** Producers admit up to 240,000 before any block has bounded the capacity, which is over 10 s of work for 4 cores. That probably causes the admitted p99 of 5 to 16 s.
