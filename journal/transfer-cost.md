@@ -99,5 +99,5 @@ In a profile at 200,000/s, the mempool's lock was held for about 60% of the time
 | Pools for payloads and messages | The relay and the send queues hold them for an unknown time. Collection takes 6% of a producer's CPU time |
 | Readiness before the retained history is fetched | Replacing disks one after another could then lose blocks |
 
-On 32 idle cores without AVX-512, 8 producers and 8 hosts at 60,000/s for 30 s finalized 48,863 a second at 68457867, with 176,399 refused or late and a producer of 2,879 MB.
-With every change of that day all were final, with a p99 of 1,960 ms and 1,821 MB. That is one run each, near the machine's capacity, where one late block starts an overload. The older commit also ran first, on memory that was never used.
+On 32 idle cores without AVX-512, 8 producers and 8 hosts at 60,000/s for 30 s finalized 48,863 a second at 68457867, with 176,399 refused or late and a producer of 2.9 GB.
+With every change of that day all were final, with a p99 of 1,960 ms and 1.9 GB. That is one run each, near the machine's capacity, where one late block starts an overload. The older commit also ran first, on memory that was never used.
