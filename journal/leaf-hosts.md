@@ -108,3 +108,23 @@ Memory is higher in three cases:
 - The caches fill over time. After 2,000 such blocks (4 leaves, `--block-interval 50ms`), the proportional set size is 45 MB.
 - The leaves of a devnet share the binary's 28 MB of pages. A leaf alone on its machine uses its resident set size, which is 72 MB after those 2,000 blocks.
 - A leaf holds every member's keys. With a genesis of 20,000 hosts, it has 49 MB of private memory before its first block.
+
+## Whole hosts in the simulation
+
+Whole hosts were simulated, each on one modelled core, with 5% of them in the mesh, links of 2 to 20 ms and no bandwidth limit:
+
+| Case | Hosts | Time |
+|---|---|---|
+| A list without producers | 20,000 | 0.8 to 0.9 s |
+| The same, while 30% of the mesh hosts drop or corrupt | 20,000 | 1.8 to 2.1 s |
+| The same, while only the pinned hosts are honest | 5,000, of which 4 are pinned | 1.8 to 1.9 s |
+| From an invalid block's proposal to the next final block | 20,000 | 0.27 s |
+| From the last node's first start to a final block | 20,000 | 0.4 s |
+| A restarted host votes again, while 2% restart each minute | 5,000 | Within 10 s, and finality stays below 120 ms |
+
+That is `go test ./internal/testing/simulation -run TestWholeHostsSurviveFaults -v -timeout 0 -scale-hosts 20000 -scale-lists 3`, which takes over an hour and 50 GB. `-scale-phases` selects cases.
+
+In a [simulation of the block path](active-hosts.md#the-block-path-at-full-size), 19,000 leaves on 1,000 mesh hosts cost a producer 76 ms of CPU a block, without sockets, TLS or BLS.
+That rises to 662 ms for 4 s when 30% of the mesh hosts start to drop or corrupt.
+
+With a genesis of 20,000 hosts, a leaf has 49 MB of private memory before its first block.
