@@ -53,3 +53,15 @@ The last row is the cost of a limit that the hosts cannot carry: the first block
 One pair of real runs checked the chosen rule: 3 producers with `GOMAXPROCS=8` and one host on 32 cores without AVX-512, and 200,000/s for 15 s, which is about twice their capacity.
 Of 3 million transfers, 1.95 million had a receipt within 8 s at 68457867, and 1.87 million afterwards, with the other changes of that day and 18 s of CPU time withheld by the hypervisor.
 The longest gaps between blocks were 1.9 and 2.1 s. So it does not collapse there. Its gain on machines that carry the load is known only from the model.
+
+## On separate machines
+
+`tenth-pool.json` alternated the rule with a build that lacks it, at 160,000/s for 20 s, each as the first load of a new network. The machines had AVX-512, and the producers lost 8 to 13% of their CPU time.
+
+| Three runs each | Refused or no receipt in 8 s | Receipt p50 | Longest gap between blocks |
+|---|---|---|---|
+| With the rule | 4.1%, 5.5%, none | 4,055, 3,645, 1,667 | 3.3, 2.7, 1.9 s |
+| Without | 5.1%, 2.5%, 0.2% | 4,096, 3,846, 3,178 | 2.3, 2.0, 2.0 s |
+
+**The difference is within the spread of the runs.** The median is lower in each pair and the gaps are longer in two. The rule stays because only a raised limit selects it, and the one run without a late transfer had it.
+Both builds did far better than the 59,000 to 69,000 a second of the first visit, whose machines lost 13 to 25%. So the machines matter more than this rule.

@@ -15,9 +15,12 @@ The [known issues](../docs/known-issues.md) list each open cause with its expect
 
 ### Could halt, hang or refuse
 
-- At full size, 100 ms blocks at 120,000/s did worse than before, and under overload many transfers time out unrefused ([where-the-time-goes.md](where-the-time-goes.md)).
-- With 4,000 hosts, most of them leaves, inclusion lists saturated the machines: the median list took 10.6 s and some never completed. With only pinned hosts, a list took over 3 s at 5,000 simulated hosts.
-- With 100 hosts, a first load of 150,000/s after a start had 31% refused or late, and a later one of 170,000/s had none. First use of the machines' memory is suspected, not shown.
+- At full size, a load above the capacity gets far fewer receipts in time than its blocks carry, and single orderings take seconds ([where-the-time-goes.md](where-the-time-goes.md#the-last-runs-at-full-size)).
+- At full size, a paused site and a killed producer with paused hosts cost twice as much as in an earlier visit, and `global` links had a p99 of 4.6 s through one gateway. No cause was isolated.
+- With 10 ms blocks at 5,000/s on one machine, three of six runs had a p99 of 122 to 127 ms in place of about 50, and 180 extra requests. Release 0.3.0 had no such run in three. Five runs on another machine had 38 to 51 and no extra request.
+  Resends after a delay of 100 ms would fit.
+- The scenario `censor` at depth 1 took 3.1 s to a list, against its limit of 3 and a usual 0.9, in one of 9 runs of this build and one of 4 of 68457867. That would be four held blocks, but the cause was not traced. With twelve runs at once on 32 cores, both builds always failed.
+- With large-pool timers forced and direct answers nearly disabled, two of 400 seeds got no receipt through a host. Dishonest pinned hosts are suspected.
 - By reading, `handleValidity` can credit a late block of round 0 to the leader of round 1 ([stable-leader.md](stable-leader.md)).
 - A restarted mesh host accepts leaves before producers use it, and some leaves then avoid it for a minute ([active-hosts.md](active-hosts.md)).
 - By reading, a snapshot of an epoch whose state the node has skipped may be refused, and the fault scenarios' observer retries a false epoch proof without reporting it.

@@ -357,3 +357,59 @@ Its first fix (dc162a58) then met machines without AVX-512, for which 200,000/s 
 **Question.** Do 20,000 real processes (`leaves-full-size.json`) start, keep one block a second and survive churn, and what grows with the pool's size that 4,000 did not show? One machine holds under 1,500.
 
 Two starts failed, each on traffic that grows with the pool and that the simulation had not provoked: [clock queries, and then survey results](queries-of-every-leaf.md).
+A third collapsed under phones, with the producers forwarding list proposals. The fourth is commit a20e5360, with 39 pinned hosts. It had its first block 40 s after the first process began, about 10 s after the last, and one a second from 65 s on.
+Of 125 machines, 124 had every host ready within 71 s.
+
+| `regional`, 1 s blocks, 20 s each | 5,000/s in batches | Then 5,000 phones/s |
+|---|---|---|
+| Receipt p50 / p99 (limit 1,100; target 1,600) | 1,037 / 1,804 | 5,579; 38% refused or none in 8 s |
+| Finality p50 / p99 (target 600) | 411 / 730 | 886 / 3,495, and then a stall |
+| **Half / 90% / last process** | | |
+| Producers have the seal | 58 / 68 / 68 | 87 / 123 / 123 |
+| Hosts have the header | 114 / 217 / 1,747 | 203 / 558 / 2,735 |
+| Hosts have their buckets | 183 / 291 / 1,895 | 371 / 734 / 2,961 |
+| Hosts have voted | 218 / 339 / 1,818 | 476 / 943 / 5,381 |
+| Producers have the certificate | 409 / 436 / 436 | 928 / 996 / 996 |
+| The first 90% of the hosts, header to vote; its CPU time | 89; 5 | 247; 15 |
+| Hosts' machines, % kernel / stolen / idle | 23 / 9 / 40 | 33 / 6 / 16 |
+| A leaf: % of a core; resident MB; proportional MB; Mbit/s in | 1.8; 80; 55; 0.43 | 2.3; 83; 57; 2.6 |
+| A producer: cores; Mbit/s out; connections | 1.4; 147; 6,397 | 2.5; 634; 5,811 |
+
+**Healthy, a leaf waits for its turn on the machine.** It computes for 5 of its 89 ms, and 160 processes get their header at the same moment. The last tenth is spread evenly over the sites, so it is scheduling and not distance.
+The certificate follows the 90% mark by 70 ms.
+
+**Phones still make it collapse.** Batches never request a list, and phones do once blocks have passed their transfer by. A leaf's traffic rose sixfold, the machines saturated, and later blocks caused more lists ([list-cost.md](list-cost.md#limits)).
+What made the first phones fall back was not traced; the gateways lost 22% of their time in that run. The producers still sent 634 Mbit/s, so keeping hosts' messages off them was not sufficient. The runs with paused leaves, churn and an invalid bucket could not follow.
+
+## The last runs at full size
+
+Commit a20e5360 on one set of machines with AVX-512, `full-size.json`, protocol version 3. Loads lasted 20 s, or 25 and 30 s for the first two of `lan`, whose `max_block_transactions` was 262,144. No answer was wrong.
+The phones' generators also wrote histories, which earlier runs did not. Of three runs, the columns show the best. [Performance](../docs/performance.md) has all of them.
+
+| | `regional`, 50 ms, 5,000 phones/s | 20,000 phones/s | 50,000/s | `regional`, 1 s, 5,000 phones/s | `global`, 50 ms, 20,000 phones/s | `lan`, 100 ms, 120,000/s | `lan`, 1 s, 200,000/s |
+|---|---|---|---|---|---|---|---|
+| Receipt p50 / p99 | 190 / 280 | 214 / 358 | 302 / 482 | 767 / 1,278 | 584 / 4,219 | 4,760; 20% late | 76% late or refused |
+| Limit of the p99 | 100 | 100 | About 120 | 1,090 | About 310 | 150 | 1,800 |
+| Median block; time between blocks | 321; 64 | 1,329; 67 | 4,720; 95 | 4,999; 1,002 | 3,415; 177 | 70,653; 682 | 162,354; 1,004 |
+| **Half / 90% / last machine** | | | | | | | |
+| The leader has built | 4 | 6 | 19 | 13 | 15 | 188 | 280 |
+| Producers have validated | 25 / 40 / 40 | 27 / 43 / 43 | 43 / 55 / 55 | 31 / 57 / 57 | 72 / 107 / 107 | 327 / 904 / 904 | 550 / 1,063 / 1,063 |
+| Producers have the seal | 65 / 73 / 73 | 67 / 76 / 76 | 81 / 89 / 89 | 68 / 78 / 78 | 190 / 210 / 210 | 625 / 699 / 699 | 712 / 792 / 792 |
+| Hosts have their buckets | 79 / 99 / 164 | 90 / 108 / 169 | 140 / 179 / 390 | 134 / 184 / 331 | 218 / 302 / 501 | 866 / 1,125 / 1,559 | 1,369 / 1,499 / 2,630 |
+| Hosts have voted | 82 / 105 / 179 | 94 / 114 / 201 | 145 / 184 / 360 | 139 / 190 / 367 | 252 / 311 / 521 | 876 / 1,159 / 1,467 | 1,407 / 1,566 / 1,855 |
+| Producers have the certificate | 115 / 125 / 125 | 125 / 135 / 135 | 186 / 194 / 194 | 177 / 201 / 201 | 317 / 335 / 335 | 1,246 / 1,302 / 1,302 | 1,491 / 1,541 / 1,541 |
+| The first 90% of the hosts, header to vote; its CPU time | 12; 6 | 19; 9 | 56; 23 | 59; 19 | 42; 16 | 405; 141 | 668; 247 |
+| Producers' machines, % user / kernel / stolen / idle | 16 / 23 / 14 / 47 | 20 / 25 / 11 / 43 | 26 / 25 / 10 / 37 | 6 / 13 / 13 / 68 | 17 / 22 / 15 / 45 | 30 / 26 / 12 / 31 | 30 / 22 / 18 / 31 |
+| Hosts' machines | 12 / 9 / 10 / 67 | 16 / 11 / 8 / 63 | 21 / 15 / 12 / 50 | 4 / 6 / 6 / 85 | 12 / 12 / 11 / 66 | 17 / 13 / 13 / 57 | 15 / 12 / 7 / 66 |
+
+The limits of `global` and of 50,000/s are rough estimates from the computed ones above.
+
+**Finality is steady, and the tail is around it.** Its p99 was 141 to 146 ms in all three runs at 5,000/s, and 150 to 179 at 20,000/s. The receipts' p99 varied from 280 to 746, each time through one or two sites:
+at 5,000/s the first site had 419, 251 and 572, and two others 240 to 252 in both bad runs. Gateways lost 10 to 23% of their CPU time, and a phone uses only one. That is the likely cause, and was not isolated.
+The median is the wait for a block (45), the seal (65), votes (50) and the hops of a gateway (20). [receipt-wait.md](receipt-wait.md) has what stands in the way of each.
+
+**The faults cost more than in the earlier visit**: 2,556 against 1,067 for a paused site, and 3,101 against 1,362 for a killed producer with paused hosts. Those were other machines and another generator, which here ran up to 1.5 s late in the remote site.
+The other four sites had 1,307 to 1,587 in the second case. A regression of the product is not excluded.
+
+**Throughput is far from its target on these machines.** At 200,000/s the blocks carried about 100,000 a second and the receipts within 8 s were 38,000 a second. A block needs 1.5 s even when nothing stalls: 550 ms until half of the producers have validated,
+160 more for the seal, and 650 in the relay. Single orderings took up to 5.8 s, and the backlog behind them used up the 8 s. A first load of 100,000/s, with 28% of the producers' time stolen, had only 33,000 a second in time.
