@@ -30,6 +30,10 @@ func TestDevnetMigratesTheDataOfEveryRelease(t *testing.T) {
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
 			t.Chdir(extractArchive(t, archive))
+			_, chain, err := genesis.Load("network/genesis.json")
+			if requireSuccess(t, err); chain.GetFirstEpochState() != nil {
+				t.Skip("the chain already has protocol version 3")
+			}
 			process, _ := startDevnet(t, "network", "--epoch-duration", "1h", "--bond-amount", "500")
 			process.terminate(t)
 			checkResumedNetwork(t)

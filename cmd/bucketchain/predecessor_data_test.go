@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/sitarapay/bucketchain/internal/node"
@@ -43,6 +44,7 @@ func TestPredecessorDataOfEveryReleaseIsNotConverted(t *testing.T) {
 		requireSuccess(t, err)
 		for _, name := range []string{"producer-0", "host-0"} {
 			path := filepath.Join(directory, name, "data")
+			expectedSegments, _ := filepath.Glob(filepath.Join(path, "segments*"))
 			expected := readStoredData(t, path)
 			if _, err := node.ReadStoredFinality(path, otherChain); err == nil {
 				t.Errorf("%s of %s passes for a node of another chain", name, archive)
@@ -53,7 +55,7 @@ func TestPredecessorDataOfEveryReleaseIsNotConverted(t *testing.T) {
 			if !maps.Equal(readStoredData(t, path), expected) {
 				t.Errorf("%s of %s has changed", name, archive)
 			}
-			if segments, _ := filepath.Glob(filepath.Join(path, "segments*")); segments != nil {
+			if segments, _ := filepath.Glob(filepath.Join(path, "segments*")); !slices.Equal(segments, expectedSegments) {
 				t.Errorf("%s of %s was migrated to %q", name, archive, segments)
 			}
 		}
