@@ -164,7 +164,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 		Environment: e, Store: store, NewBudget: newBudget, ReadCertificate: h.finality.ReadCertificate, RunAfterVerification: h.listBacklog.add,
 		OnOwnAnswer: func(answer *wire.ReceiptAnswer) { h.lists.HandleMessage(e.Self, answer) },
 	})
-	h.writer = bucketstore.NewWriter(e, store, func() uint64 { return h.finality.GetHead().Header.TimestampMS })
+	h.writer = bucketstore.NewWriter(e, store, func() *protocol.Header { return &h.finality.GetHead().Header })
 	h.lists = inclusion.New(inclusion.Options{
 		Environment: e, Records: records, Finality: h.finality, Signer: h.signer, Replies: h.replies,
 		MaxPendingTransfers: settings.MaxPendingTransfers, AlwaysHold: settings.AlwaysHold,

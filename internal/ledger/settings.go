@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
 	"time"
@@ -40,6 +39,6 @@ func OpenStore(chain *protocol.Chain, database storage.Database, fileSystem stor
 	return blockstore.Open(blockstore.Config{
 		Chain: chain, Database: database, FileSystem: fileSystem, Logger: logger,
 		Archive: settings.Archive, PruneArchive: settings.PruneArchive, RetentionBytes: settings.RetentionBytes,
-		RetentionBlocks: cmp.Or(settings.RetentionBlocks, chain.GetLatestEpoch().CountBlocks(24*time.Hour)),
+		RetentionBlocks: settings.RetentionBlocks, RetentionAge: 24 * time.Hour,
 	})
 }

@@ -112,7 +112,7 @@ func (p *process) openStorage(role api.Role) (err error) {
 	p.database = applyWrapper[storage.Database](p.hooks.WrapDatabase, database)
 	retention := p.config.Retention
 	if role == api.RoleChecker { // A producer rebuilds a block only with its certificate.
-		retention.ExtendCertificates(p.Chain, p.config.Checker.GetBucketRetention())
+		retention.ExtendCertificates(p.config.Checker.GetBucketRetention())
 	}
 	p.records, err = records.Open(p.database, p.Chain, retention)
 	return err

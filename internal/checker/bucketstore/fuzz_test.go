@@ -36,7 +36,7 @@ func FuzzDamagedValueLeavesOtherBucketsReadable(f *testing.F) {
 		}
 		_, _, _ = store.ReadBuckets(&wire.StoredBucketsRequest{Height: 1, HeaderHash: block.Header.Hash(), Buckets: protocol.Bitmap{0xff}})
 		_, _ = store.ProveTransactions(protocol.ComputeTransferIDs(network.Chain.ID, block.Transfers), func(uint64) (*protocol.Certificate, error) { return block.Certificate, nil })
-		_, err = store.Flush(block.Header.TimestampMS)
+		_, err = store.Flush(&block.Header)
 		requireSuccess(t, err)
 	})
 }

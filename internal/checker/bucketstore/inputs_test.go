@@ -28,7 +28,7 @@ func TestInputsStayUntilTheLastBlockThatNeedsThemHasAFinalChild(t *testing.T) {
 			t.Fatalf("after number %d the store has %d certificates, %d voids and %d lists", released, len(inputs.Certificates), len(inputs.Voids), len(inputs.Lists))
 		}
 		store.ReleaseInputs(finalNumber)
-		_, err = store.Flush(0)
+		_, err = store.Flush(&protocol.Header{})
 		requireSuccess(t, err)
 	}
 }
@@ -45,7 +45,7 @@ func TestBackloggedStoreDropsNoBucket(t *testing.T) {
 		t.Fatal("33 MiB of unwritten buckets are no backlog")
 	}
 	store.Add(block.Context, &block.Buckets[0], result)
-	_, err = store.Flush(0)
+	_, err = store.Flush(&protocol.Header{})
 	requireSuccess(t, err)
 	data, err := store.Get(bucketstore.Key{Height: 1, HeaderHash: block.Header.Hash()})
 	if requireSuccess(t, err); data == nil || store.IsBacklogged() {

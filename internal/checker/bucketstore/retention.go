@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/ledger/epochstore"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // segmentsPerLimit bounds a segment to this fraction of the retention time and of the disk limit.
@@ -17,7 +19,8 @@ const segmentsPerLimit = 64
 type Limits struct {
 	// CacheSize is the bytes of whole buckets in memory.
 	CacheSize int
-	// Retention is how far a stored bucket's timestamp may be below the latest final one, so nothing expires during a halt.
+	// Retention is the age from which a bucket expires. Both its timestamp and the intervals of the later final blocks
+	// must show that age, so that neither a halt nor rushed blocks shorten it.
 	Retention time.Duration
 	// DiskSize is the bytes in the database. It takes precedence over Retention.
 	DiskSize int
@@ -66,9 +69,13 @@ func (l *segmentList) add(height, timestampMS uint64, size int) (entries []stora
 
 // prune removes the segments beyond the limits, and returns the database entries that delete them.
 // isEarly reports that the disk limit removed one within the retention time.
-func (l *segmentList) prune(finalTimestampMS uint64) (entries []storage.Entry, isEarly bool) {
-	cutoffMS, expiredCount := finalTimestampMS-min(finalTimestampMS, uint64(l.limits.Retention.Milliseconds())), 0
-	for index := 0; index < len(l.segments) && l.segments[index].timestampMS < cutoffMS; index++ {
+func (l *segmentList) prune(chain *protocol.Chain, final *protocol.Header) (entries []storage.Entry, isEarly bool) {
+	cutoffMS, expiredCount := final.TimestampMS-min(final.TimestampMS, uint64(l.limits.Retention.Milliseconds())), 0
+	var cutoffHeight uint64
+	if epochstore.HasEpoch(chain, final) {
+		cutoffHeight = final.Height - min(final.Height, epochstore.CountBlocks(chain, final.Number, l.limits.Retention))
+	}
+	for index := 0; index < len(l.segments) && l.segments[index].timestampMS < cutoffMS && l.segments[index].lastHeight <= cutoffHeight; index++ {
 		if l.segments[index].timestampMS != 0 {
 			expiredCount = index + 1
 		}

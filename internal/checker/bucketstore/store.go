@@ -134,8 +134,8 @@ func (s *Store) IsBacklogged() bool {
 }
 
 // Flush writes the added buckets and inputs without a sync, and deletes the lowest heights that are beyond the limits.
-// isEarly reports that Limits.DiskSize made it delete a bucket within Limits.Retention.
-func (s *Store) Flush(finalTimestampMS uint64) (isEarly bool, err error) {
+// final is the latest final header. isEarly reports that Limits.DiskSize made it delete a bucket within Limits.Retention.
+func (s *Store) Flush(final *protocol.Header) (isEarly bool, err error) {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	s.mutex.Lock()
@@ -158,7 +158,7 @@ func (s *Store) Flush(finalTimestampMS uint64) (isEarly bool, err error) {
 			entries, size = append(entries, s.segments.add(bucket.key.Height, bucket.timestampMS, size)...), 0
 		}
 	}
-	deletions, isEarly := s.segments.prune(finalTimestampMS)
+	deletions, isEarly := s.segments.prune(s.chain, final)
 	if err := s.database.Write(append(entries, deletions...)...); err != nil {
 		return false, fmt.Errorf("writing verified buckets: %w", err)
 	}

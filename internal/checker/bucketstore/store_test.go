@@ -31,7 +31,7 @@ func addBlock(t testing.TB, network *testchain.Network, store *bucketstore.Store
 		requireSuccess(t, result.Err)
 		store.Add(block.Context, &block.Buckets[index], result)
 	}
-	_, err := store.Flush(parent.Header.TimestampMS)
+	_, err := store.Flush(&parent.Header)
 	requireSuccess(t, err)
 	return block
 }
@@ -163,7 +163,7 @@ func TestBucketsStayForTheRetentionTimeWithOrWithoutAStoredTimestamp(t *testing.
 		requireSuccess(t, err)
 		context.Header.Height, context.Header.TimestampMS = number, network.Chain.TimestampMS+1000*number
 		store.Add(&context, &block.Buckets[0], result)
-		if isEarly, err := store.Flush(context.Header.TimestampMS); isEarly || err != nil {
+		if isEarly, err := store.Flush(&context.Header); isEarly || err != nil {
 			t.Fatalf("Flush returned %t, %v", isEarly, err)
 		}
 		for age := range number {
@@ -171,6 +171,28 @@ func TestBucketsStayForTheRetentionTimeWithOrWithoutAStoredTimestamp(t *testing.
 			isExpired := min(age, number-min(number, upgradeNumber)) > retentionSeconds+3
 			if requireSuccess(t, err); age <= retentionSeconds && data == nil || isExpired && data != nil {
 				t.Fatalf("at number %d the bucket of %d s ago is stored: %t", number, age, data != nil)
+			}
+		}
+	}
+}
+
+func TestHaltDoesNotCountAsRetainedTime(t *testing.T) {
+	const retentionSeconds, haltNumber = 64, 100
+	network := testchain.New(testchain.NewOptions())
+	block := network.BuildBlock(network.GenesisBlock)
+	result, context := protocol.VerifyBuckets(block.Context, []*protocol.BucketData{&block.Buckets[0]})[0], *block.Context
+	store, err := bucketstore.Open(network.Chain, storage.NewMemoryDatabase(), bucketstore.Limits{CacheSize: 1, Retention: retentionSeconds * time.Second, DiskSize: 1 << 30})
+	requireSuccess(t, err)
+	for number := uint64(1); number < 2*haltNumber; number++ {
+		context.Header.Number, context.Header.Height = number, number
+		context.Header.TimestampMS = network.Chain.TimestampMS + 1000*number + number/haltNumber*3_600_000
+		store.Add(&context, &block.Buckets[0], result)
+		_, err := store.Flush(&context.Header)
+		requireSuccess(t, err)
+		for age := range number {
+			data, err := store.Get(bucketstore.Key{Height: number - age, HeaderHash: context.HeaderHash})
+			if requireSuccess(t, err); age < retentionSeconds && data == nil || age > retentionSeconds+3 && data != nil {
+				t.Fatalf("at number %d the bucket of %d blocks ago is stored: %t", number, age, data != nil)
 			}
 		}
 	}

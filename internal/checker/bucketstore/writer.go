@@ -4,14 +4,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // Writer makes what was added to a Store durable, with one sync at a time. Its methods run on the loop.
 type Writer struct {
 	*Store
-	environment         *environment.Environment
-	getFinalTimestampMS func() uint64
-	earlyDeletions      prometheus.Counter
+	environment    *environment.Environment
+	getFinalHeader func() *protocol.Header
+	earlyDeletions prometheus.Counter
 
 	// syncedCount and tickCount are values of Store.getAddedCount: before the last finished sync, and at the last tick.
 	syncedCount, tickCount uint64
@@ -25,10 +26,10 @@ type syncWaiter struct {
 	callback   func()
 }
 
-// NewWriter returns an idle writer. getFinalTimestampMS returns the timestamp of the latest final block.
-func NewWriter(environment *environment.Environment, store *Store, getFinalTimestampMS func() uint64) *Writer {
+// NewWriter returns an idle writer. getFinalHeader returns the header of the latest final block.
+func NewWriter(environment *environment.Environment, store *Store, getFinalHeader func() *protocol.Header) *Writer {
 	return &Writer{
-		Store: store, environment: environment, getFinalTimestampMS: getFinalTimestampMS,
+		Store: store, environment: environment, getFinalHeader: getFinalHeader,
 		earlyDeletions: environment.NewCounter("early_bucket_deletions", "Deletions of stored buckets within their retention time, because of the size limit."),
 	}
 }
@@ -64,10 +65,10 @@ func (w *Writer) startSync() {
 		return
 	}
 	w.isSyncing = true
-	finalTimestampMS, addedCount := w.getFinalTimestampMS(), uint64(0)
+	final, addedCount := w.getFinalHeader(), uint64(0)
 	w.environment.Write(func() error {
 		addedCount = w.getAddedCount()
-		isEarly, err := w.Flush(finalTimestampMS)
+		isEarly, err := w.Flush(final)
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/ledger/epochstore"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -40,7 +41,7 @@ func (s *Store) KeepSnapshot(certificate *protocol.Certificate, snapshot *state.
 	for _, number := range listOldSnapshots(names) {
 		if number+1 < current.First {
 			err = errors.Join(err, s.FileSystem.Remove(fmt.Sprintf(oldSnapshotFormat, number)))
-		} else if number+1 >= s.GetFirstNumber(snapshot.Number) && number+s.Chain.GetLatestEpoch().CountBlocks(oldSnapshotInterval) > snapshot.Number {
+		} else if number+1 >= s.GetFirstNumber(snapshot.Number) && number+epochstore.CountBlocks(s.Chain, snapshot.Number, oldSnapshotInterval) > snapshot.Number {
 			isDue = false
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/ledger/epochstore"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -36,7 +37,7 @@ func (s *Store) Maintain() (hasMoreWork bool, err error) {
 
 func (s *Store) releaseCachedBlocks() {
 	current, recent := s.getView()
-	indexedCount, maxCount, weight := len(recent)-len(s.indexer.selectUnindexed(recent)), int(s.Chain.GetLatestEpoch().CountBlocks(maxCachedAge)), 0
+	indexedCount, maxCount, weight := len(recent)-len(s.indexer.selectUnindexed(recent)), int(epochstore.CountBlocks(s.Chain, current.Head, maxCachedAge)), 0
 	for offset, final := range slices.Backward(recent) {
 		isCached := weight < maxCachedWeight && len(recent)-offset <= maxCount
 		if !isCached && offset < indexedCount || final.Block.Header.Number < current.First {

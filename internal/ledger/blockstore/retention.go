@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 
+	"github.com/sitarapay/bucketchain/internal/ledger/epochstore"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
@@ -25,14 +26,14 @@ func (s *Store) applyRetention() error {
 		s.Archive = true
 	}
 	if s.Archive {
-		s.RetentionBlocks, s.RetentionBytes = 0, 0
+		s.RetentionBlocks, s.RetentionBytes, s.RetentionAge = 0, 0, 0
 	}
 	return s.updateMetadata(entries, func(next *metadata) {
 		next.Layout, next.IsArchive = layoutVersion, s.Archive
 		gap := Range{First: s.getFirstRetained(next), Last: next.First - 1}
 		// A store that its size has pruned stays above this size, and would prune the fetched blocks again.
 		hasSpace := s.RetentionBytes == 0 || next.StoredBytes < s.RetentionBytes-2*(s.RetentionBytes/pruneFraction)
-		if gap.First <= gap.Last && hasSpace {
+		if gap.First <= gap.Last && hasSpace && s.hasEpochOfHead() {
 			next.First = gap.First
 			next.addGap(gap)
 		}
@@ -40,16 +41,27 @@ func (s *Store) applyRetention() error {
 	})
 }
 
-// getFirstRetained returns the first number that RetentionBlocks asks for.
-func (s *Store) getFirstRetained(current *metadata) uint64 {
-	if s.RetentionBlocks == 0 || current.Head < s.RetentionBlocks {
-		return 1
+// hasEpochOfHead reports whether the intervals of the stored blocks are known.
+func (s *Store) hasEpochOfHead() bool { return epochstore.HasEpoch(s.Chain, &s.GetHead().Header) }
+
+// countRetained returns the count of blocks that RetentionBlocks or RetentionAge asks for, or 0 for all.
+func (s *Store) countRetained(current *metadata) uint64 {
+	if s.RetentionBlocks > 0 {
+		return s.RetentionBlocks
 	}
-	return current.Head + 1 - s.RetentionBlocks
+	return epochstore.CountBlocks(s.Chain, current.Head, s.RetentionAge)
+}
+
+// getFirstRetained returns the first of those blocks.
+func (s *Store) getFirstRetained(current *metadata) uint64 {
+	if count := s.countRetained(current); count > 0 && count <= current.Head {
+		return current.Head + 1 - count
+	}
+	return 1
 }
 
 func (s *Store) isOverBlockLimit(current *metadata) bool {
-	return s.getFirstRetained(current) > current.First+s.RetentionBlocks/pruneFraction
+	return s.getFirstRetained(current) > current.First+s.countRetained(current)/pruneFraction
 }
 
 func (s *Store) isOverByteLimit(current *metadata) bool {
@@ -61,7 +73,7 @@ func (s *Store) isOverRetention(current *metadata) bool {
 	// A store that has been pruned exceeds a limit between the commit that crosses it and the next step of maintenance.
 	tolerated := *current
 	if tolerated.First > 1 {
-		tolerated.First += 1 + s.RetentionBlocks/pruneFraction
+		tolerated.First += 1 + s.countRetained(current)/pruneFraction
 		tolerated.StoredBytes -= min(tolerated.StoredBytes, s.RetentionBytes/pruneFraction)
 	}
 	return s.isOverBlockLimit(&tolerated) || s.isOverByteLimit(&tolerated)
@@ -71,7 +83,7 @@ func (s *Store) isOverRetention(current *metadata) bool {
 func (s *Store) prune() error {
 	current, _ := s.getView()
 	first, byBlocks, end := current.First, current.First, min(s.snapshotNumber.Load(), current.Head)
-	if s.isOverBlockLimit(&current) {
+	if s.isOverBlockLimit(&current) && s.hasEpochOfHead() {
 		byBlocks = s.getFirstRetained(&current)
 	}
 	var excessBytes, prunedBytes, lastHeight uint64

@@ -82,3 +82,17 @@ func TestArchiveOfLayout1ThatWasPrunedEarlierStaysAnArchive(t *testing.T) {
 		}
 	}
 }
+
+func TestRetentionAgeHoldsAcrossAChangeOfTheInterval(t *testing.T) {
+	const changeNumber, retentionSeconds = 41, 30
+	chain := testchain.WithIntervalChange(testNetwork.Chain, changeNumber, 10*time.Second)
+	f := newFixture(t, 1, func(config *Config) { config.Chain, config.RetentionAge = chain, retentionSeconds*time.Second })
+	for _, step := range []struct{ blockCount, expectedFirst int }{{changeNumber - 1, 11}, {1, 21}, {1, 31}, {5, 45}} {
+		f.commitBlocks(step.blockCount)
+		f.writeSnapshot(f.store)
+		f.open()
+		if f.maintain(); int(f.store.metadata.First) > step.expectedFirst || int(f.store.metadata.First) < step.expectedFirst-1 {
+			t.Fatalf("at number %d the first block is %d, expected %d", len(f.blocks), f.store.metadata.First, step.expectedFirst)
+		}
+	}
+}

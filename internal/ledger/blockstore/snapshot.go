@@ -31,9 +31,10 @@ type Progress struct {
 // pruning proceed. It does no I/O.
 func (s *Store) IsSnapshotDue(progress Progress, accountCount int) bool {
 	current, _ := s.getView()
-	isPruningBlocked := s.RetentionBlocks > 0 && progress.BlockCount > s.RetentionBlocks ||
+	retainedCount := s.countRetained(&current)
+	isPruningBlocked := retainedCount > 0 && progress.BlockCount > retainedCount ||
 		s.isOverByteLimit(&current) && current.First >= s.snapshotNumber.Load()
-	age := time.Duration(progress.BlockCount) * s.Chain.GetLatestEpoch().BlockInterval()
+	age := time.Duration(progress.BlockCount) * s.Chain.GetEpoch(current.Head).BlockInterval()
 	isReplayLong := progress.TransferCount+blockReplayCost*progress.BlockCount >= uint64(max(minSnapshotTransfers, accountCount/snapshotAccountRatio))
 	return isPruningBlocked || age >= maxSnapshotAge || isReplayLong && age >= time.Duration(accountCount)*minSnapshotAgePerAccount
 }

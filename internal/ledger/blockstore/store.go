@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -35,6 +36,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// RetentionBlocks and RetentionBytes bound the stored blocks. 0 means no limit.
 	RetentionBlocks, RetentionBytes uint64
+	// RetentionAge applies in place of a RetentionBlocks of 0.
+	RetentionAge time.Duration
 	// Archive lifts those bounds, for this and every later Open, until one has PruneArchive without Archive.
 	Archive, PruneArchive bool
 	// MergePhase, in [0, 1), staggers the merges of the index among the producers. It may change until the store is shared.

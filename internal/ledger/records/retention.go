@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/ledger/epochstore"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -24,6 +25,8 @@ type Retention struct {
 	SealedFraudSize   int64 `toml:"sealed_fraud_size" comment:"Bytes of fraud proofs against sealed headers. The oldest are deleted first."`
 	ProposalFraudSize int64 `toml:"proposal_fraud_size" comment:"Bytes of fraud proofs against each producer's proposals. The oldest are deleted first."`
 	InclusionListSize int64 `toml:"inclusion_list_size" comment:"Bytes of inclusion lists. The oldest are deleted first."`
+
+	minCertificateAge time.Duration
 }
 
 // NewDefaultRetention keeps a day of certificates and an hour of votes.
@@ -43,12 +46,8 @@ func (s *Store) RetainAllCertificates() {
 	s.retention.CertificateCount, s.retention.VoteHeightCount = 0, 0
 }
 
-// ExtendCertificates raises CertificateCount, if needed, so that it keeps the certificates of at least minAge.
-func (r *Retention) ExtendCertificates(chain *protocol.Chain, minAge time.Duration) {
-	if r.CertificateCount > 0 || r.CertificateCount == automaticCount && minAge > defaultCertificateAge {
-		r.CertificateCount = max(r.CertificateCount, int64(chain.GetLatestEpoch().CountBlocks(minAge)))
-	}
-}
+// ExtendCertificates keeps the certificates of at least minAge, whatever CertificateCount is.
+func (r *Retention) ExtendCertificates(minAge time.Duration) { r.minCertificateAge = minAge }
 
 // Validate checks each setting's range.
 func (r *Retention) Validate() error {
@@ -62,12 +61,19 @@ func (r *Retention) Validate() error {
 	return nil
 }
 
-// getFirstRetained returns the first position up to latest that setting keeps.
-func (s *Store) getFirstRetained(latest uint64, setting int64, defaultAge time.Duration) uint64 {
-	count := uint64(setting)
+// countRetained returns how many numbers or heights up to latest are kept, or 0 for all.
+func (s *Store) countRetained(latest *protocol.Header, setting int64, defaultAge, minAge time.Duration) uint64 {
 	if setting == automaticCount {
-		count = s.chain.GetLatestEpoch().CountBlocks(defaultAge)
+		setting, minAge = 1, max(minAge, defaultAge)
 	}
+	if setting == 0 || !epochstore.HasEpoch(s.chain, latest) {
+		return 0
+	}
+	return max(uint64(setting), epochstore.CountBlocks(s.chain, latest.Number, minAge))
+}
+
+// getFirstRetained returns the first of count positions that end at latest. A count of 0 means all.
+func getFirstRetained(latest, count uint64) uint64 {
 	if count == 0 || latest < count {
 		return 0
 	}
@@ -76,18 +82,20 @@ func (s *Store) getFirstRetained(latest uint64, setting int64, defaultAge time.D
 
 // GetFirstNumber returns the lowest number whose certificate is within the retention.
 func (s *Store) GetFirstNumber() uint64 {
-	return s.getFirstRetained(s.latest.Load().Header.Number, s.retention.CertificateCount, defaultCertificateAge)
+	latest := &s.latest.Load().Header
+	return getFirstRetained(latest.Number, s.countRetained(latest, s.retention.CertificateCount, defaultCertificateAge, s.retention.minCertificateAge))
 }
 
 // GetFirstVoteHeight returns the lowest height whose votes are within the retention.
 func (s *Store) GetFirstVoteHeight() uint64 {
-	return s.getFirstRetained(s.latest.Load().Header.Height, s.retention.VoteHeightCount, defaultVoteAge)
+	latest := &s.latest.Load().Header
+	return getFirstRetained(latest.Height, s.countRetained(latest, s.retention.VoteHeightCount, defaultVoteAge, 0))
 }
 
 // prune deletes certificates and votes outside the retention. The caller holds writeMutex.
 func (s *Store) prune() error {
 	latestNumber := s.latest.Load().Header.Number
-	if latestNumber < s.prunedNumber+s.chain.GetLatestEpoch().CountBlocks(pruneInterval) {
+	if latestNumber < s.prunedNumber+s.chain.GetEpoch(latestNumber).CountBlocks(pruneInterval) {
 		return nil
 	}
 	s.prunedNumber = latestNumber

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/ledger/epochstore"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -27,7 +28,7 @@ func (s *Store) PutTimings(timings api.BlockTimings) {
 		return
 	}
 	s.timings = slices.Insert(s.timings, index, timings)
-	s.timings = s.timings[max(0, len(s.timings)-min(maxTimingCount, int(s.chain.GetLatestEpoch().CountBlocks(maxTimingAge)))):]
+	s.timings = s.timings[max(0, len(s.timings)-min(maxTimingCount, int(epochstore.CountBlocks(s.chain, timings.Number, maxTimingAge)))):]
 }
 
 // ListTimings returns the timings of every number from firstNumber on, in ascending order.

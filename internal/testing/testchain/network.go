@@ -146,6 +146,13 @@ func WithBlockInterval(chain *protocol.Chain, interval time.Duration) *protocol.
 	return edited
 }
 
+// WithIntervalChange returns a copy of chain with a further epoch from firstNumber on, which differs only in its interval.
+func WithIntervalChange(chain *protocol.Chain, firstNumber uint64, interval time.Duration) *protocol.Chain {
+	next := *chain.GetLatestEpoch()
+	next.FirstNumber, next.BlockIntervalMS = firstNumber, uint32(interval.Milliseconds())
+	return requireValue(chain.WithEpoch(next))
+}
+
 // GetAddress returns the address of a derived test account.
 func GetAddress(index uint64) protocol.Address {
 	return protocol.DeriveTestAccountKey(index).PublicKey().Address()
