@@ -93,13 +93,15 @@ func (d *Draw) Locate(checker uint32) (bucket, position uint32) {
 // Committees computes the draws of one seed on demand. It is safe for concurrent use.
 type Committees struct {
 	// Seed is SealedHeader.Seed.
-	Seed  Hash
+	Seed Hash
+	// Epoch gives the checker indexes and buckets of the draws their meaning.
+	Epoch *Epoch
 	draws []func() *Draw
 }
 
 // NewCommittees returns the committees of seed.
 func (e *Epoch) NewCommittees(seed Hash) *Committees {
-	committees := &Committees{Seed: seed, draws: make([]func() *Draw, e.MaxDraws)}
+	committees := &Committees{Seed: seed, Epoch: e, draws: make([]func() *Draw, e.MaxDraws)}
 	for index := range committees.draws {
 		committees.draws[index] = sync.OnceValue(func() *Draw {
 			return getDraw(drawKey{hashTagged(tagDraw, seed[:], encodeUint32(uint32(index))), e.CheckerCount, e.BucketCount})

@@ -107,6 +107,9 @@ func (c *Chain) verifyStatements(evidence *Evidence) error {
 		if c.GetInstanceID(&evidence.Headers[0].Header) != c.GetInstanceID(&evidence.Headers[1].Header) {
 			return newInvalidError("the headers differ in height or parent, so they belong to different instances")
 		}
+		if first, second := c.GetEpoch(evidence.Headers[0].Header.Number), c.GetEpoch(evidence.Headers[1].Header.Number); !first.HasSealKeyOf(second) {
+			return fmt.Errorf("%w: the headers are of epochs %d and %d, which have different seal keys", ErrWrongEpoch, first.Index, second.Index)
+		}
 		return c.verifyDoubleSeal(&evidence.Headers[0], &evidence.Headers[1])
 	case EvidenceDoubleVote:
 		if len(c.ListGuiltyCheckers(evidence)) == 0 {

@@ -72,13 +72,17 @@ func NewProposalFraudProof(block *BlockContext, proposer ProposerSignature, data
 	return proof
 }
 
+// GetParent returns the parent header that the proof holds at either pipeline depth.
+func (p *FraudProof) GetParent() *Header { return cmp.Or(p.Parent, &p.Named.Header) }
+
 // GetFraudEpoch returns the epoch of the proof's block. It follows from the parent, because the header's own number may be false.
 func (c *Chain) GetFraudEpoch(proof *FraudProof) *Epoch {
-	return c.GetChildEpoch(cmp.Or(proof.Parent, &proof.Named.Header))
+	return c.GetChildEpoch(proof.GetParent())
 }
 
 // VerifyFraudProof returns the fraud that proof demonstrates, or an error if it demonstrates none.
 // It does not verify the named certificate: the header commits to it, so its signers answer for it.
+// They may be the producers of any epoch, so a node also needs FindHeaderEpoch.
 func (c *Chain) VerifyFraudProof(proof *FraudProof) (*FraudError, error) {
 	if proof.Parent != nil && c.GetDepth() == 1 {
 		return nil, newInvalidError("the proof has a parent header, but the pipeline depth is 1")

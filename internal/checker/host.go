@@ -154,6 +154,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 	h.relay.Homes.IsAttached = h.attachment.IsAttached
 	h.gossip = gossip.New(gossip.Options{
 		Chain: e.Chain, Directory: e.Directory, Self: e.Self, Loop: e.Loop, Network: e.Network, Overlay: e.Overlay, Records: records, Random: e.Random, Logger: e.Logger, OnFatal: e.Fail,
+		IsEpochKnown: e.IsEpochKnown,
 		OnFraud: func(proof *protocol.FraudProof) {
 			h.finality.HandleFraud(proof.Header)
 			h.blocks.HandleFraudProof(proof)
@@ -190,7 +191,7 @@ func (h *Host) createComponents(store *bucketstore.Store) {
 	}, finalNumber)
 	h.blocks = blocks.NewTable(blocks.Options{
 		Environment: e, Finality: h.finality, Gossip: h.gossip, Records: records, Lists: h.lists.Store, Worker: attachment.WrapWorker(h.attachment, h.voter),
-		GetSignedHeader: h.signer.GetSignedHeader,
+		GetSignedHeader: h.signer.GetSignedHeader, ReleaseBuckets: h.relay.ReleaseHeader,
 	})
 	h.recovery = recovery.NewGuard(recovery.Options{
 		Environment: e, Finality: h.finality, Signer: h.signer, Lists: h.lists.Store, Headers: h.blocks, GetTimeSinceHead: h.health.GetTimeSinceHead,

@@ -155,7 +155,12 @@ func (n *network) startHosts(hosts ...*hostMachine) {
 	for _, host := range hosts {
 		index := positions.GetHostIndex(n.Chain, host.peer)
 		host.scheme, host.registry = &countingScheme{Scheme: n.Chain.GetGenesisEpoch().Scheme}, prometheus.NewRegistry()
-		chain := n.Chain.WrapSchemes(func(protocol.Scheme) protocol.Scheme { return host.scheme })
+		chain := n.Chain.ReplaceSchemes(func(epoch *protocol.Epoch) protocol.Scheme {
+			if epoch.Record != nil && epoch.Record.Index > 1 { // It may have other keys than the genesis.
+				return epoch.Scheme
+			}
+			return host.scheme
+		})
 		logger, random := n.boot(&host.machine, host.peer, chain)
 		var err error
 		host.Host, err = checker.New(checker.Options{

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -120,18 +121,22 @@ func (e *executor) executeNextBody() {
 		if e.isExecuting || e.scope == nil {
 			return
 		} else if parentHash := body.Sealed.Header.ParentHash; parentHash == e.head.Hash() {
-			e.executeBody(body, e.headChanges)
+			e.executeBody(body, e.head, e.headChanges)
 		} else if parent := e.findExecuted(parentHash); parent != nil {
-			e.executeBody(body, parent.Changes)
+			e.executeBody(body, &parent.Body.Header, parent.Changes)
 		}
 	}
 }
 
-func (e *executor) executeBody(body receivedBody, parent *state.ChangeSet) {
+func (e *executor) executeBody(body receivedBody, parentHeader *protocol.Header, parent *state.ChangeSet) {
 	e.isExecuting = true
 	e.scope.Go(func() func() {
 		var block *ledger.Block
-		err := e.Chain.GetEpoch(body.Sealed.Header.Number).VerifySeal(&body.Sealed)
+		epoch := e.Chain.GetChildEpoch(parentHeader)
+		err := epoch.VerifySeal(&body.Sealed)
+		if number := body.Sealed.Header.Number; err == nil && number != parentHeader.Number+1 {
+			err = fmt.Errorf("%w: number %d does not follow the parent's %d", protocol.ErrInvalid, number, parentHeader.Number)
+		}
 		if err == nil {
 			block, err = ledger.ExecuteSealedBody(e.Chain, e.ledger.GetState().NewView(parent), body.SealedBody)
 		}
@@ -139,7 +144,7 @@ func (e *executor) executeBody(body receivedBody, parent *state.ChangeSet) {
 			block.Buckets = nil
 			block.Receipts.PrepareLookups()
 			block.Receipts.PrepareAccountLookups()
-			e.Chain.GetEpoch(body.Sealed.Header.Number).NewCommittees(body.Sealed.Seed()).Draw(0) // The certificate's verification finds it cached.
+			epoch.NewCommittees(body.Sealed.Seed()).Draw(0) // The certificate's verification finds it cached.
 		}
 		return func() { e.finishExecution(body, block, err) }
 	})

@@ -124,7 +124,7 @@ func New(options Options) (*Gateway, error) {
 	})
 	g.gossip = gossip.New(gossip.Options{
 		Chain: chain, Directory: node.Directory, Self: node.Self, Loop: options.Loop, Network: upstreams, Records: options.Records, Random: node.Random, Logger: node.Logger,
-		OnFraud: func(proof *protocol.FraudProof) { g.tracker.HandleFraud(proof.Header) }, OnFatal: g.fail,
+		IsEpochKnown: node.IsEpochKnown, OnFraud: func(proof *protocol.FraudProof) { g.tracker.HandleFraud(proof.Header) }, OnFatal: g.fail,
 	})
 	// A gateway cannot tell which nodes reach each other, so it has no IsReachable.
 	g.health = health.NewMonitor(health.Options{

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -91,16 +92,28 @@ func (p *Producer) handleSealedBlock(sender wire.Peer, message *wire.SealedBlock
 		return
 	}
 	p.certifier.AttachNamed(sealed.Header.Hash(), message.Named)
-	if p.certifier.IsSealNeeded(&sealed.Header) {
-		number := sealed.Header.Number
-		if session := p.findSession(p.Chain.GetInstanceID(&sealed.Header)); session != nil {
-			number = session.GetNumber()
-		}
-		p.node.VerifySeal(sender, number, sealed, func() {
-			p.acceptSeal(sealed)
+	if epoch := p.findNeededSealEpoch(&sealed.Header); epoch != nil {
+		p.node.VerifySeal(sender, epoch, sealed, func() {
+			p.acceptSealOfEpoch(sealed, epoch.Epoch)
 			p.certifier.AttachNamed(sealed.Header.Hash(), message.Named)
 		})
 	}
+}
+
+// findNeededSealEpoch returns the epoch of header, or nil if its producers do not have that height or the certifier would not keep its seal.
+func (p *Producer) findNeededSealEpoch(header *protocol.Header) *membership.Epoch {
+	session := p.findSession(p.Chain.GetInstanceID(header))
+	if !p.certifier.IsSealNeeded(header, session != nil) {
+		return nil
+	} else if session != nil {
+		return session.Epoch
+	}
+	var parent *protocol.Header
+	if final := p.tracker.FindHeader(header.ParentHash); final != nil {
+		parent = &final.Header
+	}
+	epoch, _ := p.tracker.FindHeaderEpoch(header, parent)
+	return epoch
 }
 
 // isEarly reports whether an instance is not open, but may still open.
@@ -108,17 +121,24 @@ func (p *Producer) isEarly(instanceID protocol.InstanceID) bool {
 	return instanceID.Height > p.getBase().Height && p.findSession(instanceID) == nil
 }
 
-// acceptSeal starts to collect the votes for a verified seal.
+// acceptSeal takes the seal that a session has combined.
 func (p *Producer) acceptSeal(sealed *protocol.SealedHeader) {
-	instanceID := p.Chain.GetInstanceID(&sealed.Header)
-	if p.isEarly(instanceID) || !p.certifier.IsSealNeeded(&sealed.Header) {
+	if session := p.findSession(p.Chain.GetInstanceID(&sealed.Header)); session != nil {
+		p.acceptSealOfEpoch(sealed, session.Epoch.Epoch)
+	}
+}
+
+// acceptSealOfEpoch starts to collect the votes for a seal that is valid in sealEpoch.
+func (p *Producer) acceptSealOfEpoch(sealed *protocol.SealedHeader, sealEpoch *protocol.Epoch) {
+	instanceID, epoch := p.Chain.GetInstanceID(&sealed.Header), p.findNeededSealEpoch(&sealed.Header)
+	if p.isEarly(instanceID) || epoch == nil || !epoch.HasSealKeyOf(sealEpoch) {
 		return
 	}
 	session := p.findSession(instanceID)
 	if session != nil && session.GetOwnIndex() < 0 {
 		return
 	} else if session == nil {
-		p.certifier.AddSeal(sealed, nil, nil)
+		p.certifier.AddSeal(sealed, epoch, nil, nil)
 		return
 	}
 	if !session.IsSealed() {
@@ -129,7 +149,7 @@ func (p *Producer) acceptSeal(sealed *protocol.SealedHeader) {
 	if block := session.Blocks.GetValid(sealed.Header.Hash()); block != nil {
 		named = cmp.Or(block.Body.Named, named)
 	}
-	p.certifier.AddSeal(sealed, session.Instance, named)
+	p.certifier.AddSeal(sealed, epoch, session.Instance, named)
 	if block := session.Blocks.GetValid(sealed.Header.Hash()); block != nil {
 		p.handleValidBlock(block)
 	}
@@ -171,6 +191,6 @@ func (p *Producer) handleList(list *protocol.ListProposal) {
 func (p *Producer) handleFraud(proof *protocol.FraudProof) {
 	p.node.Logger.Warn("a sealed block is proven invalid", "height", proof.Header.Height, "hash", proof.Header.Hash(), "bucket", proof.Data.Bucket)
 	if p.tracker.HandleFraud(proof.Header); !p.node.Loop.IsClosed() {
-		p.acceptSeal(&protocol.SealedHeader{Header: proof.Header, Seal: proof.Seal})
+		p.acceptSealOfEpoch(&protocol.SealedHeader{Header: proof.Header, Seal: proof.Seal}, p.Chain.GetFraudEpoch(proof))
 	}
 }

@@ -42,7 +42,9 @@ type node struct {
 	host       *checker.Host
 	policy     proposal.Policy
 	clockSkew  time.Duration
-	fatalError error
+	// laterSealKey is the share of a later configuration, or nil.
+	laterSealKey protocol.SealKey
+	fatalError   error
 }
 
 // network runs real producers and hosts on simulated time. All durations in these tests are simulated.
@@ -136,6 +138,7 @@ func (n *network) start(index int) {
 		LoadGenesisState: func() (*state.State, error) { return state.Build(0, n.GenesisBlock.Accounts.ListLeaves()) },
 		Logger:           n.newLogger(index), Random: random, OnFatal: func(err error) { machine.fatalError = err },
 		Settings: n.settings, Policy: machine.policy,
+		LoadSealKey: func(protocol.BLSKey) (protocol.SealKey, error) { return machine.laterSealKey, nil },
 	})
 	n.check(err)
 	machine.loop.Post(machine.producer.Start)

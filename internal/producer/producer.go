@@ -165,7 +165,7 @@ func (p *Producer) createFollower() (err error) {
 	})
 	p.gossip = gossip.New(gossip.Options{
 		Chain: p.Chain, Directory: node.Directory, Self: node.Self, Loop: options.Loop, Network: node.Network, Records: options.Records, Random: node.Random, Logger: node.Logger,
-		Overlay: node.Overlay, OnFraud: p.handleFraud, OnFatal: p.fail,
+		Overlay: node.Overlay, IsEpochKnown: node.IsEpochKnown, OnFraud: p.handleFraud, OnFatal: p.fail,
 	})
 	if p.startCertificate, err = options.Records.GetHighestCertificate(); err != nil {
 		return err

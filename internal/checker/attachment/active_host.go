@@ -53,6 +53,8 @@ func (h *activeHost) findBlock(hash protocol.Hash) *servedBlock {
 }
 
 func (h *activeHost) openBlock(block *blocks.Block) {
+	// A header is opened again if its parent shows another epoch.
+	h.served = slices.DeleteFunc(h.served, func(served *servedBlock) bool { return served.Hash == block.Hash && served.Epoch != block.Epoch })
 	if len(h.attachments) > 0 && block.Epoch.IsHost(h.Self) && h.findBlock(block.Hash) == nil {
 		h.blockCount++
 		h.served = appendBounded(h.served, newServedBlock(h, block), maxServedBlockCount)

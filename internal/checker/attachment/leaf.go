@@ -162,6 +162,9 @@ func (l *leaf) FetchBucket(header *protocol.Header, committees *protocol.Committ
 }
 
 func (l *leaf) fetchFromRelay(record *blockRecord, fetch *leafFetch) {
+	if record.block.IsClosed {
+		return
+	}
 	fetchBucket := l.Fetch
 	if record.isOverdue {
 		fetchBucket = l.FetchOverdue

@@ -9,6 +9,7 @@ import (
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
@@ -53,6 +54,8 @@ type Options struct {
 	Worker   Worker
 	// GetSignedHeader returns the header in the signing record, or nil.
 	GetSignedHeader func() *protocol.SealedHeader
+	// ReleaseBuckets is relay.Receiver.ReleaseHeader, so that the relay never has to evict a block of the table.
+	ReleaseBuckets func(headerHash protocol.Hash)
 }
 
 // Table holds the undecided blocks and the latest final one. Its methods run on the loop.
@@ -88,14 +91,18 @@ func (t *Table) findParent(header *protocol.Header) *protocol.Header {
 	return nil
 }
 
-// findNumber returns the number that selects the epoch of header. Its own field may be fraudulent, so the parent decides if it is known.
-func (t *Table) findNumber(header *protocol.Header) uint64 {
-	if header.IsVersion3 {
-		if parent := t.findParent(header); parent != nil {
-			return parent.Number + 1
-		}
+// findEpoch returns the epoch of header, or nil if its producers do not have that height. A later parent or head can change the result.
+func (t *Table) findEpoch(header *protocol.Header) *membership.Epoch {
+	epoch, _ := t.Finality.FindHeaderEpoch(header, t.findEpochParent(header))
+	return epoch
+}
+
+// findEpochParent is findParent for a header of version 3. Earlier versions have one epoch.
+func (t *Table) findEpochParent(header *protocol.Header) *protocol.Header {
+	if !header.IsVersion3 {
+		return nil
 	}
-	return header.Number
+	return t.findParent(header)
 }
 
 // HasHeight reports whether the table has a block at height.
@@ -134,15 +141,12 @@ func (t *Table) HandleSealedBlock(sender wire.Peer, message *wire.SealedBlock) {
 	if message.Void != nil {
 		t.Finality.HandleVoid(sender, message.Void)
 	}
-	number := t.findNumber(&sealed.Header)
-	if !t.RequireEpoch(sender, number) {
+	epoch := t.findEpoch(&sealed.Header)
+	if !t.RequireEpoch(sender, protocol.GetClaimedNumber(&sealed.Header, t.findEpochParent(&sealed.Header))) || epoch == nil {
 		return
 	}
-	t.VerifySeal(sender, number, sealed, func() {
-		if !t.Chain.GetEpoch(t.findNumber(&sealed.Header)).HasSealKeyOf(t.Chain.GetEpoch(number)) { // The parent has arrived meanwhile.
-			return
-		}
-		block := t.openBlock(sealed, sender)
+	t.VerifySeal(sender, epoch, sealed, func() {
+		block := t.openBlock(sealed, epoch.Epoch, sender)
 		if block == nil {
 			return
 		}
@@ -198,17 +202,24 @@ func (t *Table) HandleSealQuery(sender wire.Peer, query *wire.SealQuery) {
 // HandleFraudProof takes a verified, stored proof against a sealed header, which the table may lack.
 func (t *Table) HandleFraudProof(proof *protocol.FraudProof) {
 	sealed := &protocol.SealedHeader{Header: proof.Header, Seal: proof.Seal}
-	t.Verifications.MarkValid(verification.ComputeKey(sealed))
-	producer := t.Producers[t.Random.IntN(len(t.Producers))]
-	if block := t.openBlock(sealed, producer); block != nil {
+	epoch, producer := t.Chain.GetFraudEpoch(proof), t.Producers[t.Random.IntN(len(t.Producers))]
+	if epoch.HasSealKeyOf(t.Chain.GetEpoch(sealed.Header.Number)) {
+		t.Verifications.MarkValid(verification.ComputeKey(sealed))
+	}
+	if block := t.openBlock(sealed, epoch, producer); block != nil {
 		block.applyFraudProof(proof)
 		t.advanceBlock(block)
 		t.verifyNamed(block, producer)
 	}
 }
 
-// openBlock returns the block of a header with a verified seal, or nil if its height is decided.
-func (t *Table) openBlock(sealed *protocol.SealedHeader, source wire.Peer) *Block {
+// openBlock returns the block of a header whose seal is valid in sealEpoch. It returns nil if the header's epoch has another
+// seal key, its height is decided, or the table has no room for it.
+func (t *Table) openBlock(sealed *protocol.SealedHeader, sealEpoch *protocol.Epoch, source wire.Peer) *Block {
+	epoch := t.findEpoch(&sealed.Header)
+	if epoch == nil || !epoch.HasSealKeyOf(sealEpoch) {
+		return nil
+	}
 	t.Gossip.ObserveSealedHeader(sealed)
 	if t.Finality.IsDecided(sealed.Header.Height) {
 		return nil
@@ -219,13 +230,9 @@ func (t *Table) openBlock(sealed *protocol.SealedHeader, source wire.Peer) *Bloc
 		return existing
 	}
 	isFull := len(t.blocks) == maxBlockCount
-	if isFull {
-		// The oldest is evicted, unless it is the only header of its height that this host may still sign.
-		signed := t.GetSignedHeader()
-		oldest := t.blocks[slices.IndexFunc(t.blocks, func(block *Block) bool { return signed == nil || block.Sealed.Header != signed.Header })]
-		t.closeBlocks(func(block *Block) bool { return block == oldest })
+	if isFull && !t.evictBlock(sealed.Header.Height) {
+		return nil
 	}
-	epoch := t.Directory.GetEpoch(t.findNumber(&sealed.Header))
 	block := &Block{Sealed: sealed, Hash: hash, Epoch: epoch, Committees: epoch.NewCommittees(sealed.Seed()), source: source, openTime: t.Loop.Elapsed(), stagesMS: map[string]float64{}}
 	block.RecordStage = func(stage string) { t.recordStage(block, stage) }
 	t.blocks = append(t.blocks, block)
@@ -236,12 +243,33 @@ func (t *Table) openBlock(sealed *protocol.SealedHeader, source wire.Peer) *Bloc
 	t.Worker.OpenBlock(block)
 	if !isFull { // An evicted header counts as new again, so hosts with full tables would pass it on without end.
 		t.Loop.After(headerGossipDelay, func() {
-			if !t.Finality.IsDecided(sealed.Header.Height) {
+			// A host that lacks the parent would verify a false number's seal in another epoch, and ban this one.
+			if header := &sealed.Header; !t.Finality.IsDecided(header.Height) && header.Number == protocol.GetClaimedNumber(header, t.findEpochParent(header)) {
 				t.Network.Send(&wire.SealedBlock{Sealed: *sealed}, t.SampleHosts(headerFanout)...)
 			}
 		})
 	}
 	return block
+}
+
+// evictBlock makes room for a block at height, and reports whether it did. It evicts the oldest block outside the open heights,
+// or else the oldest, but an open height's only for another's. It keeps the only header of its height that this host may still sign.
+func (t *Table) evictBlock(height uint64) bool {
+	signed, decidedHeight := t.GetSignedHeader(), t.Finality.GetDecidedHeight()
+	isOpen := func(height uint64) bool { return height > decidedHeight && height <= decidedHeight+t.Chain.GetDepth() }
+	unsigned := slices.DeleteFunc(slices.Clone(t.blocks), func(block *Block) bool { return signed != nil && block.Sealed.Header == signed.Header })
+	index := slices.IndexFunc(unsigned, func(block *Block) bool { return !isOpen(block.GetHeight()) })
+	if index < 0 && !isOpen(height) {
+		return false
+	}
+	t.dropBlock(unsigned[max(index, 0)])
+	return true
+}
+
+// dropBlock closes a block before its height is decided.
+func (t *Table) dropBlock(dropped *Block) {
+	t.closeBlocks(func(block *Block) bool { return block == dropped })
+	t.ReleaseBuckets(dropped.Hash)
 }
 
 // recordStage publishes the block's timings once it is final.
@@ -289,14 +317,11 @@ func (t *Table) advanceBlock(block *Block) {
 	if block.IsClosed {
 		return
 	}
-	if block.Justification == nil && t.Directory.GetEpoch(t.findNumber(&block.Sealed.Header)) != block.Epoch {
-		// The header names a number of another epoch than its parent's child's, whose pool must void it.
+	if block.Justification == nil && t.findEpoch(&block.Sealed.Header) != block.Epoch {
+		// The header has a false number, so the pool of its parent's child must void it. Or replaced producers have sealed it.
 		stale := block
-		t.closeBlocks(func(other *Block) bool { return other == stale })
-		if !t.Chain.GetEpoch(t.findNumber(&stale.Sealed.Header)).HasSealKeyOf(stale.Epoch.Epoch) { // Replaced producers may have sealed it.
-			return
-		}
-		if block = t.openBlock(stale.Sealed, stale.source); block == nil {
+		t.dropBlock(stale)
+		if block = t.openBlock(stale.Sealed, stale.Epoch.Epoch, stale.source); block == nil {
 			return
 		}
 		block.named = stale.named

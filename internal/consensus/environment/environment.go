@@ -56,7 +56,7 @@ type Environment struct {
 
 	finalNumber *atomic.Uint64
 	// knownNumber is the highest number whose epoch Chain is known to have.
-	knownNumber uint64
+	knownNumber *atomic.Uint64
 	// overlayRevision is that of the last RefreshMembers.
 	overlayRevision uint64
 	requests        *verification.Queue
@@ -66,7 +66,7 @@ type Environment struct {
 // New returns the environment of a node that runs on loop.
 func New(loop eventloop.Loop, options Options) *Environment {
 	options.Directory = options.Directory.Bind(options.Chain)
-	e := &Environment{Options: options, Loop: eventloop.NewScope(loop), finalNumber: &atomic.Uint64{}}
+	e := &Environment{Options: options, Loop: eventloop.NewScope(loop), finalNumber: &atomic.Uint64{}, knownNumber: &atomic.Uint64{}}
 	e.RefreshMembers()
 	e.Messenger = pool.NewMessenger(e.Self, e.Network, e.Loop)
 	e.SetTopology(pool.Topology{Directory: e.Directory, Overlay: e.Overlay, Random: e.Random})
@@ -110,11 +110,14 @@ func (e *Environment) GetCurrentEpoch() *membership.Epoch {
 func (e *Environment) GetSafeMinFee() uint64 { return e.Chain.GetSafeMinFee(e.finalNumber.Load() + 1) }
 
 // RaiseKnownNumber records that Chain has the epoch of every number up to number.
-func (e *Environment) RaiseKnownNumber(number uint64) { e.knownNumber = max(e.knownNumber, number) }
+func (e *Environment) RaiseKnownNumber(number uint64) {
+	e.knownNumber.Store(max(e.knownNumber.Load(), number))
+}
 
 // IsEpochKnown reports whether no epoch that Chain lacks can have number. That always holds on a node that follows no epochs.
+// It is safe for concurrent use.
 func (e *Environment) IsEpochKnown(number uint64) bool {
-	return number <= e.knownNumber || e.Verifications.OnUnknownEpoch == nil
+	return number <= e.knownNumber.Load() || e.Verifications.OnUnknownEpoch == nil
 }
 
 // RequireEpoch is IsEpochKnown for a number in a message of sender. Otherwise the node asks for later epochs, and the
@@ -157,14 +160,25 @@ func (e *Environment) Verify(sender wire.Peer, key verification.Key, check func(
 	}, onValid)
 }
 
-// VerifySeal is Verify for a seal in the epoch of number, which follows the parent's if that is known. Only a result in the
-// epoch that the header names is remembered, because epochs can have different seal keys.
-func (e *Environment) VerifySeal(sender wire.Peer, number uint64, sealed *protocol.SealedHeader, onValid func()) {
-	epoch, key := e.Chain.GetEpoch(number), verification.ComputeKey(sealed)
-	if !epoch.HasSealKeyOf(e.Chain.GetEpoch(sealed.Header.Number)) {
-		key = verification.Key{}
+// VerifySeal is Verify for a seal in epoch, which comes from finality.Tracker.FindHeaderEpoch. A peer that lacks the parent
+// verifies it in the epoch of the header's own number, so a seal of that epoch is dropped without a ban.
+func (e *Environment) VerifySeal(sender wire.Peer, epoch *membership.Epoch, sealed *protocol.SealedHeader, onValid func()) {
+	named := e.Chain.GetEpoch(sealed.Header.Number)
+	if epoch.HasSealKeyOf(named) {
+		e.Verify(sender, verification.ComputeKey(sealed), func() error { return epoch.VerifySeal(sealed) }, onValid)
+		return
 	}
-	e.Verify(sender, key, func() error { return epoch.VerifySeal(sealed) }, onValid)
+	isValid := false
+	e.Verify(sender, verification.Key{}, func() error {
+		if isValid = epoch.VerifySeal(sealed) == nil; isValid {
+			return nil
+		}
+		return named.VerifySeal(sealed)
+	}, func() {
+		if isValid {
+			onValid()
+		}
+	})
 }
 
 // Serve builds and sends an answer outside the loop, within the requester's share of the jobs. A nil answer sends

@@ -3,6 +3,7 @@ package finality
 import (
 	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -55,26 +56,25 @@ func (t *Tracker) findVoidEpoch(void *protocol.VoidCertificate) *protocol.Epoch 
 	if parent := t.FindHeader(void.ParentHash); parent != nil {
 		return chain.GetChildEpoch(&parent.Header)
 	}
-	first, last := getVoidNumberRange(void, &t.head.Header)
+	first, last := protocol.GetNumberRange(&t.head.Header, void.Height)
 	if epoch := chain.GetEpoch(first); epoch == chain.GetEpoch(last) && (t.options.Epochs == nil || t.options.Epochs.IsEpochKnown(last)) {
 		return epoch
 	}
 	return nil
 }
 
-// getVoidNumberRange bounds the number that a block at the void's height has in the chain of head. From one height to
-// the next, the number rises by at most 1.
-func getVoidNumberRange(void *protocol.VoidCertificate, head *protocol.Header) (first, last uint64) {
-	voidCount := head.Height - head.Number
-	if void.Height > head.Height {
-		return head.Number + 1, void.Height - voidCount
+// FindHeaderEpoch is protocol.Chain.FindHeaderEpoch under the head, with handles.
+func (t *Tracker) FindHeaderEpoch(header, parent *protocol.Header) (*membership.Epoch, error) {
+	epoch, err := t.options.Chain.FindHeaderEpoch(&t.head.Header, header, parent)
+	if err != nil {
+		return nil, err
 	}
-	return max(void.Height-min(void.Height, voidCount), 1), min(void.Height, head.Number)
+	return t.options.Directory.ResolveEpoch(epoch), nil
 }
 
 // readVoidEpoch is findVoidEpoch for a height up to head's, by the stored certificates. It blocks, and is safe for concurrent use.
 func (t *Tracker) readVoidEpoch(void *protocol.VoidCertificate, head *protocol.Header) (*protocol.Epoch, error) {
-	first, last := getVoidNumberRange(void, head)
+	first, last := protocol.GetNumberRange(head, void.Height)
 	for number := max(first-1, t.options.Records.GetFirstNumber()); number <= last; number++ {
 		certificate, err := t.options.Records.GetCertificate(number)
 		switch {

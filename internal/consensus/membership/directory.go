@@ -190,29 +190,29 @@ func (d *Directory) FindNode(id uint32) (peer wire.Peer, exists bool) {
 	return peer, exists
 }
 
-// resolveEpoch returns an epoch of the chain with its handles.
-func (d *Directory) resolveEpoch(epoch *protocol.Epoch) *Epoch {
+// ResolveEpoch returns an epoch of the chain with its handles.
+func (d *Directory) ResolveEpoch(epoch *protocol.Epoch) *Epoch {
 	return d.getRoster().epochs[epoch.Index]
 }
 
 // GetEpoch returns the epoch of the block with number.
-func (d *Directory) GetEpoch(number uint64) *Epoch { return d.resolveEpoch(d.chain.GetEpoch(number)) }
+func (d *Directory) GetEpoch(number uint64) *Epoch { return d.ResolveEpoch(d.chain.GetEpoch(number)) }
 
 // GetChildEpoch is protocol.Chain.GetChildEpoch with handles.
 func (d *Directory) GetChildEpoch(parent *protocol.Header) *Epoch {
-	return d.resolveEpoch(d.chain.GetChildEpoch(parent))
+	return d.ResolveEpoch(d.chain.GetChildEpoch(parent))
 }
 
 // GetListEpoch is protocol.Chain.GetListEpoch with handles.
 func (d *Directory) GetListEpoch(slot uint64) *Epoch {
-	return d.resolveEpoch(d.chain.GetListEpoch(slot))
+	return d.ResolveEpoch(d.chain.GetListEpoch(slot))
 }
 
 // GetGenesisEpoch returns the first epoch.
 func (d *Directory) GetGenesisEpoch() *Epoch { return d.current.Load().epochs[0] }
 
 // GetLatestEpoch returns the last known epoch, which may not have begun.
-func (d *Directory) GetLatestEpoch() *Epoch { return d.resolveEpoch(d.chain.GetLatestEpoch()) }
+func (d *Directory) GetLatestEpoch() *Epoch { return d.ResolveEpoch(d.chain.GetLatestEpoch()) }
 
 // FindLastProducerEpoch returns the latest epoch in which peer is a producer, or nil.
 func (d *Directory) FindLastProducerEpoch(peer wire.Peer) *Epoch {

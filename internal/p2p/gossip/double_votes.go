@@ -66,6 +66,9 @@ func (g *Gossip) ObserveVote(sealed *protocol.SealedHeader, vote *protocol.Vote)
 // ObserveVerifiedVote is ObserveVote for a vote with a valid signature, and has no limit. It may span hosts.
 func (g *Gossip) ObserveVerifiedVote(sealed *protocol.SealedHeader, vote *protocol.Vote) {
 	epoch, previous := g.options.Chain.GetEpoch(sealed.Header.Number), -1
+	if epoch.CheckVoteFields(vote) != nil { // The header has a false number, and evidence is verified in that number's pool.
+		return
+	}
 	for _, checker := range vote.Checkers {
 		if host := epoch.FindHost(checker); host != previous {
 			previous = host

@@ -5,6 +5,7 @@
 package gossip
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -31,6 +32,8 @@ type Options struct {
 	Random    *rand.Rand
 	// Overlay is nil without leaves.
 	Overlay *membership.Overlay
+	// IsEpochKnown is environment.Environment.IsEpochKnown. If it is nil, only the epochs up to the next number count as known.
+	IsEpochKnown func(number uint64) bool
 	// Logger may be nil.
 	Logger *slog.Logger
 	// OnFraud fires once for each sealed header that is proven invalid, after the proof is durable.
@@ -84,6 +87,11 @@ func New(options Options) *Gossip {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	options.Directory = options.Directory.Bind(options.Chain)
+	if options.IsEpochKnown == nil {
+		options.IsEpochKnown = func(number uint64) bool {
+			return !options.Directory.CanChange() || number <= options.Records.GetLatestCertificate().Header.Number+1
+		}
+	}
 	g := &Gossip{
 		options:         options,
 		pulls:           map[wire.RecordKey]*pull{},
@@ -132,7 +140,9 @@ func (g *Gossip) PublishFraudProof(proof *protocol.FraudProof) {
 func (g *Gossip) SubmitFraudProof(proof *protocol.FraudProof) (*protocol.FraudError, error) {
 	message := NewFraudProofMessage(proof)
 	outcome := g.verifyAndStore(message)
-	if outcome.invalidErr != nil {
+	if errors.Is(outcome.invalidErr, protocol.ErrUnknownEpoch) {
+		return nil, api.NewError(api.CodeNotReady, "this node cannot verify the proof yet: %v", outcome.invalidErr)
+	} else if outcome.invalidErr != nil {
 		return nil, api.NewError(api.CodeInvalidFraudProof, "%v", outcome.invalidErr)
 	}
 	g.options.Loop.Post(func() { g.handleOutcome(message, outcome) })

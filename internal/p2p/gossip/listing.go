@@ -15,6 +15,8 @@ type listing struct {
 	// page is nil while it is requested. missingCount is the count of its offers that were missing at the last check.
 	page         *wire.ProofList
 	missingCount int
+	// refusedKeys holds the offers of page that were of replaced producers. They do not count as missing.
+	refusedKeys []wire.RecordKey
 	// deadline ends the listing. Each fetched proof postpones it.
 	deadline    time.Time
 	cancelTimer func()
@@ -46,9 +48,16 @@ func (g *Gossip) startListingIfDue(peer wire.Peer, notice *wire.GossipNotice) {
 
 func (g *Gossip) handleProofList(peer wire.Peer, page *wire.ProofList) {
 	if state := g.peers.At(peer); state.listing != nil && state.listing.page == nil && page.After == state.listedSequence && len(page.Offers) <= listingPageSize {
-		state.listing.page, state.listing.missingCount = page, 0
+		state.listing.page, state.listing.missingCount, state.listing.refusedKeys = page, 0, nil
 		g.pullProofsAgainstFinalHeaders(peer, page.Offers)
 		g.advanceListing(peer)
+	}
+}
+
+// skipOffer lets the listing, which may be nil, continue past a proof that this node will never store. That postpones no deadline.
+func (l *listing) skipOffer(key wire.RecordKey) {
+	if l != nil && l.page != nil && !slices.Contains(l.refusedKeys, key) && slices.ContainsFunc(l.page.Offers, func(offer wire.GossipOffer) bool { return offer.Key == key }) {
+		l.refusedKeys, l.missingCount = append(l.refusedKeys, key), l.missingCount-1
 	}
 }
 
@@ -58,7 +67,8 @@ func (g *Gossip) advanceListing(peer wire.Peer) {
 	current.cancelTimer()
 	if page := current.page; page != nil {
 		missing := slices.DeleteFunc(slices.Clone(page.Offers), func(offer wire.GossipOffer) bool {
-			return !offer.Key.Kind.IsFraudProof() || !g.options.Records.IsStorable(offer.Key) || !g.options.Records.IsFraudProofRetained(offer.Key, int(offer.Size))
+			return !offer.Key.Kind.IsFraudProof() || !g.options.Records.IsStorable(offer.Key) || slices.Contains(current.refusedKeys, offer.Key) ||
+				!g.options.Records.IsFraudProofRetained(offer.Key, int(offer.Size))
 		})
 		if len(missing) < current.missingCount {
 			current.deadline = now.Add(listingTimeout)

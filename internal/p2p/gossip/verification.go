@@ -1,7 +1,9 @@
 package gossip
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -98,9 +100,12 @@ func (g *Gossip) runQueue(queue *verificationQueue) {
 
 func (g *Gossip) finishJob(queue *verificationQueue, job *verificationJob, result outcome) {
 	g.countJob(job, -1)
-	// A record of an epoch that this node lacks is offered again, and pulled once the node has caught up.
-	isUndecided := errors.Is(result.invalidErr, protocol.ErrUnknownEpoch)
-	if result.invalidErr != nil && !isUndecided && job.sender != g.options.Self {
+	switch {
+	case result.invalidErr == nil || job.sender == g.options.Self:
+	case errors.Is(result.invalidErr, protocol.ErrUnknownEpoch): // It is offered again, and pulled once this node has caught up.
+	case errors.Is(result.invalidErr, protocol.ErrWrongEpoch): // The peer may have stored it while it was behind.
+		g.peers.At(job.sender).listing.skipOffer(job.record.Key)
+	default:
 		g.peers.At(job.sender).mutedUntil = g.options.Loop.Now().Add(muteDuration)
 		g.options.Logger.Warn("peer sent an invalid accusation", "peer", job.sender, "error", result.invalidErr)
 	}
@@ -118,7 +123,7 @@ func (g *Gossip) verifyAndStore(record *wire.GossipRecord) (result outcome) {
 	if record.Key.Kind.IsFraudProof() {
 		result.proof = &protocol.FraudProof{}
 		if result.invalidErr = protocol.Decode(record.Data, result.proof); result.invalidErr == nil {
-			result.fraud, result.invalidErr = chain.VerifyFraudProof(result.proof)
+			result.fraud, result.invalidErr = g.verifyFraudProof(result.proof)
 			key = records.GetFraudProofKey(result.proof)
 		}
 	} else {
@@ -140,15 +145,41 @@ func (g *Gossip) verifyAndStore(record *wire.GossipRecord) (result outcome) {
 	return result
 }
 
-// verifyEvidence returns protocol.ErrUnknownEpoch for an invalid double list above the latest final number. Unlike a header,
-// a list does not name its epoch, whose pool this node may lack.
-func (g *Gossip) verifyEvidence(evidence *protocol.Evidence) error {
-	finalNumber := g.options.Records.GetLatestCertificate().Header.Number
-	err := g.options.Chain.VerifyEvidence(evidence)
-	if err != nil && evidence.Kind == protocol.EvidenceDoubleList && evidence.Lists[0].Slot > finalNumber && g.options.Directory.CanChange() {
-		return protocol.ErrUnknownEpoch
+func (g *Gossip) verifyFraudProof(proof *protocol.FraudProof) (*protocol.FraudError, error) {
+	if err := g.checkHeaderEpoch(&proof.Header, proof.GetParent()); err != nil {
+		return nil, err
 	}
+	return g.options.Chain.VerifyFraudProof(proof)
+}
+
+func (g *Gossip) verifyEvidence(evidence *protocol.Evidence) (err error) {
+	if evidence.Kind == protocol.EvidenceDoubleList {
+		err = g.checkEpochIsKnown(evidence.Lists[0].Slot + 1)
+	} else {
+		err = cmp.Or(g.checkHeaderEpoch(&evidence.Headers[0].Header, nil), g.checkHeaderEpoch(&evidence.Headers[1].Header, nil))
+	}
+	if err != nil {
+		return err
+	}
+	return g.options.Chain.VerifyEvidence(evidence)
+}
+
+// checkHeaderEpoch precedes the verification of each header in a record. parent may be nil.
+func (g *Gossip) checkHeaderEpoch(header, parent *protocol.Header) error {
+	// No true number exceeds its height, so a false one does not postpone the record forever.
+	if err := g.checkEpochIsKnown(min(protocol.GetClaimedNumber(header, parent), header.Height)); err != nil {
+		return err
+	}
+	_, err := g.options.Chain.FindHeaderEpoch(&g.options.Records.GetLatestCertificate().Header, header, parent)
 	return err
+}
+
+// checkEpochIsKnown postpones even a record that the known epochs would accept: under a later one, peers may refuse it or give it another key.
+func (g *Gossip) checkEpochIsKnown(number uint64) error {
+	if !g.options.IsEpochKnown(number) {
+		return fmt.Errorf("%w: number %d may be in an epoch after %d", protocol.ErrUnknownEpoch, number, g.options.Chain.GetLatestEpoch().Index)
+	}
+	return nil
 }
 
 // handleOutcome spreads a new record, then tells the node.

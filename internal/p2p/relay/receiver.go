@@ -75,7 +75,7 @@ func NewReceiver(options Options) *Receiver {
 	}
 }
 
-// Fetch obtains a bucket below the epoch's bucket count, and forwards the shards that producers route through this host.
+// Fetch obtains a bucket below the bucket count of committees.Epoch, and forwards the shards that producers route through this host.
 // The caller must have verified the header's seal, and should call Fetch for each of the host's committees at once,
 // even if it will not vote. The isSource of a bucket's first call selects the producers from which it may be pulled.
 //
@@ -105,7 +105,10 @@ func (r *Receiver) FetchOverdue(header *protocol.Header, committees *protocol.Co
 }
 
 func (r *Receiver) openBlock(header *protocol.Header, committees *protocol.Committees) *incomingBlock {
-	if index := slices.IndexFunc(r.blocks, func(block *incomingBlock) bool { return !block.isReleased && block.header == *header }); index >= 0 {
+	epoch := r.Directory.ResolveEpoch(committees.Epoch)
+	if index := slices.IndexFunc(r.blocks, func(block *incomingBlock) bool {
+		return !block.isReleased && block.header == *header && block.Epoch == epoch
+	}); index >= 0 {
 		return r.blocks[index]
 	}
 	if len(r.blocks) == maxBlockCount {
@@ -113,7 +116,7 @@ func (r *Receiver) openBlock(header *protocol.Header, committees *protocol.Commi
 		r.releaseBlock(r.blocks[index])
 		r.blocks = slices.Delete(r.blocks, index, index+1)
 	}
-	if epoch := r.Directory.GetEpoch(header.Number); r.pool == nil || r.pool.Epoch != epoch {
+	if r.pool == nil || r.pool.Epoch != epoch {
 		r.pool = newPool(epoch, &r.Options)
 	}
 	block := &incomingBlock{hash: header.Hash(), header: *header, pool: r.pool, committees: committees, cancelTimer: func() {}}
@@ -171,6 +174,13 @@ func (r *Receiver) Release(height uint64) {
 		if block.header.Height < height {
 			r.releaseBlock(block)
 		}
+	}
+}
+
+// ReleaseHeader is Release for the block with headerHash.
+func (r *Receiver) ReleaseHeader(headerHash protocol.Hash) {
+	if block := r.findBlock(headerHash); block != nil && !block.isReleased {
+		r.releaseBlock(block)
 	}
 }
 

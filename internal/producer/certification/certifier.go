@@ -81,7 +81,7 @@ type Certifier struct {
 type sealedBlock struct {
 	sealed *protocol.SealedHeader
 	hash   protocol.Hash
-	// epoch is that of the instance, or of the header's number if the instance had ended.
+	// epoch is that of the instance, or from finality.Tracker.FindHeaderEpoch if the instance had ended.
 	epoch      *membership.Epoch
 	committees *protocol.Committees
 	// uptime tells when this producer learned the seal.
@@ -173,27 +173,24 @@ func (c *Certifier) Stop(ended *instance.Instance) {
 	}
 }
 
-// IsSealNeeded reports whether header is new, and of a recent height that has room for it.
-func (c *Certifier) IsSealNeeded(header *protocol.Header) bool {
+// IsSealNeeded reports whether header is new, and of a recent height that has room for it. If its instance is open, the
+// headers of other instances do not count.
+func (c *Certifier) IsSealNeeded(header *protocol.Header, isOpen bool) bool {
 	count := 0
 	for _, block := range c.sealedBlocks {
 		if block.sealed.Header == *header {
 			return false
-		} else if block.sealed.Header.Height == header.Height {
+		} else if other := &block.sealed.Header; other.Height == header.Height && (!isOpen || c.Chain.GetInstanceID(other) == c.Chain.GetInstanceID(header)) {
 			count++
 		}
 	}
 	return count < maxSealsPerHeight && header.Height+keptHeightCount >= c.height
 }
 
-// AddSeal starts to collect the votes for a verified seal for which IsSealNeeded holds. open is its instance, or nil
+// AddSeal starts to collect the votes for a seal that is valid in epoch, and for which IsSealNeeded holds. open is its instance, or nil
 // if that has ended. Hosts are asked to vote on the first seal of an instance only.
 // named is the certificate that the header names, or nil.
-func (c *Certifier) AddSeal(sealed *protocol.SealedHeader, open *instance.Instance, named *protocol.Certificate) {
-	epoch := c.Directory.GetEpoch(sealed.Header.Number)
-	if open != nil {
-		epoch = open.Epoch
-	}
+func (c *Certifier) AddSeal(sealed *protocol.SealedHeader, epoch *membership.Epoch, open *instance.Instance, named *protocol.Certificate) {
 	block := &sealedBlock{sealed: sealed, hash: sealed.Header.Hash(), epoch: epoch, committees: epoch.NewCommittees(sealed.Seed()), uptime: c.Uptime, instance: open}
 	block.votes.nextWrite = c.Uptime + voteWriteInterval
 	c.sealedBlocks = append(c.sealedBlocks, block)

@@ -5,7 +5,6 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/gossip"
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -23,9 +22,8 @@ func (silentNetwork) Send(wire.Message, ...wire.Peer) {}
 
 func newAccusationHooks(b *instance) hooks {
 	receiver := relay.NewReceiver(relay.Options{
-		Chain: b.Chain, Self: b.Self, Loop: b.Loop, Network: silentNetwork{b.Network}, Random: b.Random,
+		Chain: b.Chain, Directory: b.Directory, Self: b.Self, Loop: b.Loop, Network: silentNetwork{b.Network}, Random: b.Random,
 	})
-	checkers := listCheckers(b.Chain, b.Self)
 	accused := &b.Chain.GenesisCertificate().Header
 	return hooks{receive: func(sender wire.Peer, message wire.Message) bool {
 		receiver.HandleMessage(sender, message)
@@ -33,10 +31,12 @@ func newAccusationHooks(b *instance) hooks {
 		if !ok || block.Sealed.Header.Height <= accused.Height {
 			return false
 		}
-		header, committees := &block.Sealed.Header, b.Chain.GetGenesisEpoch().NewCommittees(block.Sealed.Seed())
-		parent := accused
-		accused = header
-		b.SendVoidVote(header, positions.ListProducers(b.Chain)...)
+		header, epoch := &block.Sealed.Header, b.Directory.GetEpoch(block.Sealed.Header.Number)
+		parent, committees, checkers := accused, epoch.NewCommittees(block.Sealed.Seed()), epoch.ListCheckers(b.Self)
+		if accused = header; len(checkers) == 0 {
+			return false
+		}
+		b.SendVoidVote(header, epoch.ProducerPeers...)
 		bucket, _ := committees.Draw(0).Locate(checkers[0])
 		receiver.Release(header.Height)
 		receiver.Fetch(header, committees, bucket, b.Network.IsConnected, func(data *protocol.BucketData) {
@@ -46,7 +46,7 @@ func newAccusationHooks(b *instance) hooks {
 				proof.Parent, proof.Named = parent, *named
 			}
 			b.countAct()
-			b.Network.Send(gossip.NewFraudProofMessage(proof), append(positions.ListProducers(b.Chain), positions.ListHosts(b.Chain)...)...)
+			b.Network.Send(gossip.NewFraudProofMessage(proof), epoch.ListPeers()...)
 		})
 		return false
 	}}

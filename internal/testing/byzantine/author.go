@@ -8,8 +8,8 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/consensus/aggregator"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -32,7 +32,7 @@ func init() {
 		{JunkLists, "fills each of its lists with the largest transfers from unfunded keys", (*author).proposeJunkList},
 	} {
 		register(entry.name, api.RoleChecker, entry.summary, func(b *instance) hooks {
-			a := &author{instance: b, verifier: aggregator.NewVerifier(b.Loop, b.Chain, 1), hosts: positions.ListHosts(b.Chain), checkers: listCheckers(b.Chain, b.Self)}
+			a := &author{instance: b, verifier: aggregator.NewVerifier(b.Loop, b.Chain, 1)}
 			return hooks{receive: a.receiveMessage, tick: func() { a.proposeForNewSlot(entry.propose) }}
 		})
 	}
@@ -42,7 +42,7 @@ func init() {
 func NewJunkTransfer(chain *protocol.Chain, keyIndex uint64) protocol.Transfer {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], keyIndex)
-	transfer := protocol.Transfer{Recipient: seed, Amount: 1, Fee: chain.GetGenesisEpoch().MinFee, Expiry: math.MaxUint64, Memo: string(make([]byte, protocol.MaxMemoSize))}
+	transfer := protocol.Transfer{Recipient: seed, Amount: 1, Fee: chain.GetSafeMinFee(0), Expiry: math.MaxUint64, Memo: string(make([]byte, protocol.MaxMemoSize))}
 	transfer.Sign(chain.ID, protocol.NewPrivateKey(seed))
 	return transfer
 }
@@ -51,15 +51,17 @@ func NewJunkTransfer(chain *protocol.Chain, keyIndex uint64) protocol.Transfer {
 // enforce a certified list without them.
 type author struct {
 	*instance
-	verifier    *aggregator.Verifier
+	verifier *aggregator.Verifier
+	// epoch is that of the lists of slot, and hosts are its hosts.
+	epoch       *membership.Epoch
 	hosts       []wire.Peer
-	checkers    []uint32
 	slot        uint64
 	collections []collection
 }
 
 type collection struct {
 	hash      protocol.Hash
+	epoch     *membership.Epoch
 	collector *aggregator.Collector
 }
 
@@ -69,8 +71,8 @@ func (a *author) receiveMessage(sender wire.Peer, message wire.Message) bool {
 		return true
 	case *wire.ListSignature:
 		index := slices.IndexFunc(a.collections, func(c collection) bool { return c.hash == message.ProposalHash })
-		if index >= 0 && !message.IsConfirmation && !positions.IsProducer(a.Chain, sender) {
-			a.collections[index].collector.AddHostSignature(positions.GetHostIndex(a.Chain, sender), message.Signature)
+		if index >= 0 && !message.IsConfirmation && a.collections[index].epoch.IsHost(sender) {
+			a.collections[index].collector.AddHostSignature(a.collections[index].epoch.GetHostIndex(sender), message.Signature)
 		}
 		return index >= 0
 	}
@@ -82,9 +84,10 @@ func (a *author) proposeForNewSlot(propose func(*author, uint64, uint32)) {
 	if slot == a.slot {
 		return
 	}
-	a.slot = slot
+	a.slot, a.epoch = slot, a.Directory.GetListEpoch(slot)
+	a.hosts = a.epoch.HostPeers
 	for _, checker := range a.Chain.SampleAuthors(slot) {
-		if slices.Contains(a.checkers, checker) {
+		if a.epoch.FindCheckerPeer(checker) == a.Self {
 			propose(a, slot, checker)
 		}
 	}
@@ -99,12 +102,12 @@ func (a *author) newProposal(slot uint64, checker, transferCount uint32, onCerti
 	proposal := a.NewListProposal(slot, checker, transfers...)
 	hash := proposal.Proposal.Hash()
 	message := a.Chain.BuildAcknowledgementMessage(hash)
-	collector := aggregator.NewCollector(a.verifier, message, func(quorum protocol.QuorumSignature) {
+	collector := aggregator.NewCollector(a.verifier.ForEpoch(a.epoch.Epoch), message, func(quorum protocol.QuorumSignature) {
 		a.recordEvent(slot, "certified")
 		onCertified(&wire.CertifiedList{List: protocol.CertifiedList{Proposal: proposal.Proposal, Quorum: quorum}})
 	})
-	collector.AddHostSignature(positions.GetHostIndex(a.Chain, a.Self), a.signMessage(message))
-	if a.collections = append(a.collections, collection{hash, collector}); len(a.collections) > 2*protocol.MaxListAuthorCount {
+	collector.AddHostSignature(a.epoch.GetHostIndex(a.Self), a.SignInEpoch(a.epoch.Epoch, message))
+	if a.collections = append(a.collections, collection{hash, a.epoch, collector}); len(a.collections) > 2*protocol.MaxListAuthorCount {
 		a.collections[0].collector.Close()
 		a.collections = a.collections[1:]
 	}
@@ -121,8 +124,8 @@ func (a *author) proposeSplitList(slot uint64, checker uint32) {
 
 func (a *author) proposeLateList(slot uint64, checker uint32) {
 	// A list no longer becomes due at a host that has voted on the number after the slot plus the window.
-	interval := a.Chain.GetGenesisEpoch().BlockInterval()
-	start := a.Loop.Now().Add(time.Duration(a.Chain.GetGenesisEpoch().GetListWindow()) * interval)
+	interval := a.epoch.BlockInterval()
+	start := a.Loop.Now().Add(time.Duration(a.epoch.GetListWindow()) * interval)
 	a.Network.Send(a.newProposal(slot, checker, 1, func(list *wire.CertifiedList) {
 		for _, host := range a.hosts {
 			delay := start.Add(interval/2 + time.Duration(a.Random.Int64N(int64(interval)))).Sub(a.Loop.Now())
@@ -134,9 +137,7 @@ func (a *author) proposeLateList(slot uint64, checker uint32) {
 func (a *author) proposeConflictingLists(slot uint64, checker uint32) {
 	first, second := a.newProposal(slot, checker, 1, a.sendToTenth), a.newProposal(slot, checker, 1, a.sendToTenth)
 	// The size of the minority varies, so that sometimes one list is certified and sometimes neither.
-	minority := filterPeers(a.hosts, func(peer wire.Peer) bool {
-		return int(peer) >= int(a.hosts[0])+len(a.hosts)-len(a.hosts)*int(slot%2)/3-1
-	})
+	minority := a.hosts[len(a.hosts)-len(a.hosts)*int(slot%2)/3-1:]
 	a.recordEvent(slot, "proposed")
 	a.Network.Send(second, minority...)
 	a.Network.Send(first, a.hosts...)
@@ -144,7 +145,7 @@ func (a *author) proposeConflictingLists(slot uint64, checker uint32) {
 }
 
 func (a *author) proposeJunkList(slot uint64, checker uint32) {
-	a.Network.Send(a.newProposal(slot, checker, uint32(a.Chain.GetGenesisEpoch().GetListLengthLimit()), func(list *wire.CertifiedList) {
-		a.Network.Send(list, append(positions.ListProducers(a.Chain), a.hosts...)...)
+	a.Network.Send(a.newProposal(slot, checker, uint32(a.epoch.GetListLengthLimit()), func(list *wire.CertifiedList) {
+		a.Network.Send(list, a.epoch.ListPeers()...)
 	}), a.hosts...)
 }

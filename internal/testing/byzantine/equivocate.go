@@ -1,10 +1,12 @@
 package byzantine
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/relay"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -58,11 +60,14 @@ func newEquivocationHooks(b *instance, twinStride int) hooks {
 	e := &equivocator{
 		instance: b, twinStride: twinStride, dishonestHosts: GetDishonestHosts(b.Chain, DishonestPercent), bucketsByRoot: map[protocol.Hash][]protocol.BucketData{},
 		distributor: relay.NewDistributor(relay.Options{
-			Chain: b.Chain, Self: b.Self, Loop: b.Loop, Network: b.Network, Random: b.Random,
+			Chain: b.Chain, Directory: b.Directory, Self: b.Self, Loop: b.Loop, Network: b.Network, Random: b.Random,
 		}, b.RelaySettings, nil),
 	}
 	return hooks{send: e.sendMessage, receive: e.receiveMessage, tick: e.requestAllVotes, PolicyHooks: PolicyHooks{observeExecution: e.keepBuckets}}
 }
+
+// getEpoch returns the epoch of both headers.
+func (e *equivocator) getEpoch() *membership.Epoch { return e.Directory.GetEpoch(e.FromNumber) }
 
 func (e *equivocator) keepBuckets(input proposal.BlockInput, execution *state.Execution) {
 	if input.Number == e.FromNumber {
@@ -78,7 +83,7 @@ func (e *equivocator) isShown(peer wire.Peer, isTwin bool) bool {
 	if peer >= e.dishonestHosts.End {
 		honestIndex -= int(e.dishonestHosts.End - e.dishonestHosts.First)
 	}
-	return e.hasCrossed || positions.IsProducer(e.Chain, peer) || e.dishonestHosts.Contains(peer) || (honestIndex%e.twinStride == 1) == isTwin
+	return e.hasCrossed || e.Directory.IsProducer(peer) || e.dishonestHosts.Contains(peer) || (honestIndex%e.twinStride == 1) == isTwin
 }
 
 func (e *equivocator) sendMessage(message wire.Message, peers []wire.Peer, send sendFunc) {
@@ -110,7 +115,7 @@ func (e *equivocator) releaseTwinShare(original *wire.SealedBlock) {
 	e.original = original
 	header := buildTwinHeader(original.Sealed.Header)
 	share := &wire.SealShare{Height: header.Height | twinShareFlag, HeaderHash: header.Hash(), Signature: e.SealKey.Sign(e.Chain.BuildSealMessage(header.Hash()))}
-	e.Network.Send(share, positions.ListProducers(e.Chain)...)
+	e.Network.Send(share, e.getEpoch().ProducerPeers...)
 	e.receiveMessage(e.Self, share)
 }
 
@@ -120,8 +125,8 @@ func (e *equivocator) receiveMessage(sender wire.Peer, message wire.Message) boo
 		if message.Height&twinShareFlag == 0 {
 			return false
 		}
-		e.shares = append(e.shares, protocol.SealShare{Producer: int(sender), Signature: message.Signature})
-		if e.original != nil && e.twin == nil && len(e.shares) >= e.Chain.GetGenesisEpoch().ProducerQuorum() {
+		e.shares = append(e.shares, protocol.SealShare{Producer: e.getEpoch().GetProducerIndex(sender), Signature: message.Signature})
+		if e.original != nil && e.twin == nil && len(e.shares) >= e.getEpoch().ProducerQuorum() {
 			e.publishTwin()
 		}
 		return true
@@ -132,7 +137,7 @@ func (e *equivocator) receiveMessage(sender wire.Peer, message wire.Message) boo
 }
 
 func (e *equivocator) publishTwin() {
-	seal, err := e.Chain.GetGenesisEpoch().Scheme.CombineSealShares(e.shares[:e.Chain.GetGenesisEpoch().ProducerQuorum()])
+	seal, err := e.getEpoch().Scheme.CombineSealShares(e.shares[:e.getEpoch().ProducerQuorum()])
 	if err != nil {
 		panic(err) // the shares are this behavior's own
 	}
@@ -141,7 +146,8 @@ func (e *equivocator) publishTwin() {
 	e.twin, e.nextRequestTime = &twin, e.Loop.Now().Add(crossoverDelay)
 	e.recordEvent(twin.Sealed.Header.Height, "")
 	// The state machine tallies the votes for a second seal, so it builds the twin's certificate if it can.
-	e.injector.handler.HandleMessage((e.Self+1)%wire.Peer(len(e.Chain.GetGenesisEpoch().Producers)), e.twin)
+	producers := e.getEpoch().ProducerPeers
+	e.injector.handler.HandleMessage(producers[(slices.Index(producers, e.Self)+1)%len(producers)], e.twin)
 	e.requestTwinVotes()
 	for _, sendOriginal := range e.held {
 		sendOriginal()
@@ -149,11 +155,11 @@ func (e *equivocator) publishTwin() {
 }
 
 func (e *equivocator) requestTwinVotes() {
-	header, committees := &e.twin.Sealed.Header, e.Chain.GetGenesisEpoch().NewCommittees(e.twin.Sealed.Seed())
-	hosts := filterPeers(positions.ListHosts(e.Chain), func(peer wire.Peer) bool { return e.isShown(peer, true) })
+	header, committees := &e.twin.Sealed.Header, e.getEpoch().NewCommittees(e.twin.Sealed.Seed())
+	hosts := filterPeers(e.getEpoch().HostPeers, func(peer wire.Peer) bool { return e.isShown(peer, true) })
 	request := &wire.BackupRequest{Height: header.Height, HeaderHash: header.Hash(), ListSet: e.twin.ListSet}
-	for draw := uint32(1); draw < min(twinDrawCount, e.Chain.GetGenesisEpoch().MaxDraws); draw++ {
-		for bucket := range e.Chain.GetGenesisEpoch().BucketCount {
+	for draw := uint32(1); draw < min(twinDrawCount, e.getEpoch().MaxDraws); draw++ {
+		for bucket := range e.getEpoch().BucketCount {
 			request.Committees = append(request.Committees, wire.Committee{Draw: draw, Bucket: bucket})
 		}
 	}
@@ -172,6 +178,6 @@ func (e *equivocator) requestAllVotes() {
 	if now := e.Loop.Now(); e.twin != nil && !now.Before(e.nextRequestTime) {
 		e.hasCrossed, e.nextRequestTime = true, now.Add(crossoverDelay)
 		e.requestTwinVotes()
-		e.Network.Send(e.original, positions.ListHosts(e.Chain)...)
+		e.Network.Send(e.original, e.getEpoch().HostPeers...)
 	}
 }

@@ -50,7 +50,7 @@ var Forgeries = []Forgery{
 		},
 	},
 	{Name: "theft", Kind: protocol.FraudTransfer, editSelection: func(chain *protocol.Chain, listed, _ []*mempool.Entry) ([]*mempool.Entry, []*mempool.Entry) {
-		unsigned := protocol.Transfer{Sender: protocol.DeriveTestAccountKey(TheftAccount).PublicKey(), Amount: 1, Fee: chain.GetGenesisEpoch().MinFee, Expiry: math.MaxUint64}
+		unsigned := protocol.Transfer{Sender: protocol.DeriveTestAccountKey(TheftAccount).PublicKey(), Amount: 1, Fee: chain.GetSafeMinFee(0), Expiry: math.MaxUint64}
 		return listed, []*mempool.Entry{mempool.NewEntry(chain.ID, unsigned)}
 	}},
 	{Name: "wrong-root", Kind: protocol.FraudStateRoot, editBlock: (*forgedBlock).corruptStateRoot},

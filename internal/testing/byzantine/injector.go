@@ -43,6 +43,11 @@ type node struct {
 	SealKey       protocol.SealKey
 }
 
+// getCurrentEpoch returns the epoch of the number after the latest final one. It is safe for concurrent use.
+func (n *node) getCurrentEpoch() *membership.Epoch {
+	return n.Directory.GetChildEpoch(&n.Records.GetLatestCertificate().Header)
+}
+
 // Injector applies faults to one start of one node. Call EditProducerOptions or EditCheckerOptions before the
 // node's constructor, and WrapHandler after it.
 type Injector struct {
@@ -83,24 +88,34 @@ func NewInjector(options Options) *Injector {
 // EditProducerOptions attaches the injector to a producer.
 func (i *Injector) EditProducerOptions(options *producer.Options) {
 	i.attach(node{
-		Signer: Signer{options.Chain, wire.Peer(options.Index), options.Network, nil, options.Directory}, Loop: options.Loop, Records: options.Records,
+		Signer: Signer{Chain: options.Chain, Network: options.Network, Directory: options.Directory}, Loop: options.Loop, Records: options.Records,
 		Random: options.Random, Logger: options.Logger, RelaySettings: options.Settings.Relay, NodeKey: options.NodeKey, SealKey: options.SealKey,
-	})
+	}, membership.RoleProducer, options.Index)
 	options.Loop, options.Network = offsetLoop{options.Loop, i}, behaviorNetwork{i}
 	options.FileSystem, options.Policy = &faultyFileSystem{options.FileSystem, i}, Policy{ListHooks: i.listPolicyHooks}
 }
 
 // EditCheckerOptions attaches the injector to a host.
 func (i *Injector) EditCheckerOptions(options *checker.Options) {
+	position := -1
+	if options.Index >= 0 {
+		position = int(positions.GetHostPeer(options.Chain, options.Index))
+	}
 	i.attach(node{
-		Signer: Signer{options.Chain, positions.GetHostPeer(options.Chain, options.Index), options.Network, options.Keys, options.Directory}, Loop: options.Loop,
-		Records: options.Records, Random: options.Random, Logger: options.Logger,
-	})
+		Signer: Signer{Chain: options.Chain, Network: options.Network, CheckerKeys: options.Keys, KeyIndexes: options.KeyIndexes, Directory: options.Directory}, Loop: options.Loop,
+		Records: options.Records, Random: options.Random, Logger: options.Logger, NodeKey: options.NodeKey,
+	}, membership.RoleHost, position)
 	options.Loop, options.Network = offsetLoop{options.Loop, i}, behaviorNetwork{i}
 	options.FileSystem = &faultyFileSystem{options.FileSystem, i}
 }
 
-func (i *Injector) attach(parts node) {
+// attach takes the node's genesis position, which is -1 for a later member.
+func (i *Injector) attach(parts node, role membership.Role, position int) {
+	parts.Chain = parts.Records.Epochs.SelectChain(parts.Chain)
+	if parts.Directory, parts.Self = parts.Directory.Bind(parts.Chain), wire.Peer(position); position < 0 {
+		key := parts.NodeKey.PublicKey()
+		parts.Self = parts.Directory.AddMember(membership.Member{Key: key, Role: role, Name: protocol.FormatHostName(key)})
+	}
 	i.node, i.network = parts, parts.Network
 	i.node.Network = linkNetwork{i}
 	i.storeFaults(i.options.Faults)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -48,7 +47,7 @@ func newConflictingProposalHooks(b *instance) hooks {
 		instanceID := b.Chain.GetInstanceID(&body.Header)
 		twinProposal.HeaderHash = twinBody.Header.Hash()
 		twinProposal.Signature = b.NodeKey.Sign(b.Chain.BuildProposalMessage(instanceID, uint32(proposal.Round), proposal.ValidRound, twinProposal.HeaderHash))
-		peers := filterPeers(positions.ListProducers(b.Chain), isShownTwin)
+		peers := filterPeers(b.Directory.GetEpoch(body.Header.Number).ProducerPeers, isShownTwin)
 		b.recordEvent(instanceID.Height, "")
 		b.Network.Send(&wire.Ordering{Height: instanceID.Height, ParentHash: instanceID.ParentHash, Messages: []wire.OrderingMessage{twinProposal}}, peers...)
 		b.Network.Send(&twinBody, peers...)
@@ -75,23 +74,22 @@ func newConflictingProposalHooks(b *instance) hooks {
 
 func newSpamHooks(b *instance) hooks {
 	var latest *wire.SealedBlock
-	hosts := positions.ListHosts(b.Chain)
 	sendRequests := func() {
 		if latest == nil {
 			return
 		}
-		block, header := *latest, &latest.Sealed.Header
+		block, header, epoch := *latest, &latest.Sealed.Header, b.Directory.GetEpoch(latest.Sealed.Header.Number)
 		if b.Random.IntN(2) == 0 {
 			block.ListSet = protocol.NewListSet(append(slices.Clone(block.ListSet), protocol.Hash{byte(b.Random.Uint32()), byte(b.Random.Uint32())})...)
 		}
 		request := &wire.BackupRequest{Height: header.Height, HeaderHash: header.Hash(), ListSet: latest.ListSet}
 		for range spamCommitteeCount {
-			draw := min(1+b.Random.Uint32N(b.Chain.GetGenesisEpoch().MaxDraws), b.Chain.GetGenesisEpoch().MaxDraws-1)
-			request.Committees = append(request.Committees, wire.Committee{Draw: draw, Bucket: b.Random.Uint32N(b.Chain.GetGenesisEpoch().BucketCount)})
+			draw := min(1+b.Random.Uint32N(epoch.MaxDraws), epoch.MaxDraws-1)
+			request.Committees = append(request.Committees, wire.Committee{Draw: draw, Bucket: b.Random.Uint32N(epoch.BucketCount)})
 		}
 		b.countAct()
-		b.Network.Send(&block, hosts...)
-		b.Network.Send(request, hosts...)
+		b.Network.Send(&block, epoch.HostPeers...)
+		b.Network.Send(request, epoch.HostPeers...)
 	}
 	return hooks{tick: sendRequests, send: func(message wire.Message, peers []wire.Peer, send sendFunc) {
 		send(message, peers...)

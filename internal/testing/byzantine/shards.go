@@ -27,8 +27,8 @@ func isShardsMessage(message wire.Message) bool {
 	return hasType[*wire.Shards](message) || hasType[*wire.LeafBucket](message)
 }
 
-// GetTargetBucket returns the bucket that WithholdData withholds.
-func GetTargetBucket(chain *protocol.Chain) uint32 { return chain.GetGenesisEpoch().BucketCount / 2 }
+// GetTargetBucket returns the bucket that WithholdData withholds in epoch.
+func GetTargetBucket(epoch *protocol.Epoch) uint32 { return epoch.BucketCount / 2 }
 
 func newWithholdHooks(b *instance) hooks {
 	var releaseTime time.Time
@@ -36,7 +36,7 @@ func newWithholdHooks(b *instance) hooks {
 	cutBuckets := func(transferCount, bucketCount int) []uint32 {
 		reservedCount := min(transferCount, 1)
 		endIndexes := state.CutBuckets(transferCount-reservedCount, bucketCount)
-		for bucket := GetTargetBucket(b.Chain); bucket < uint32(bucketCount); bucket++ {
+		for bucket := GetTargetBucket(b.getCurrentEpoch().Epoch); bucket < uint32(bucketCount); bucket++ {
 			endIndexes[bucket] += uint32(reservedCount)
 		}
 		return endIndexes
@@ -51,7 +51,7 @@ func newWithholdHooks(b *instance) hooks {
 		case *wire.Shards:
 			// A pull can be answered before this producer has the seal.
 			if releaseTime.IsZero() || b.Loop.Now().Before(releaseTime) {
-				isWithheld := func(shard wire.Shard) bool { return shard.Bucket == GetTargetBucket(b.Chain) }
+				isWithheld := func(shard wire.Shard) bool { return shard.Bucket == GetTargetBucket(b.getCurrentEpoch().Epoch) }
 				kept := slices.DeleteFunc(slices.Clone(original.Shards), isWithheld)
 				message = editCopy(original, func(edited *wire.Shards) { edited.Shards = kept })
 			}

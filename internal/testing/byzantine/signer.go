@@ -15,28 +15,16 @@ type Signer struct {
 	Chain   *protocol.Chain
 	Self    wire.Peer
 	Network wire.Network
-	// CheckerKeys has the indexes of the genesis.
+	// CheckerKeys and KeyIndexes are those of a signer.Keyring.
 	CheckerKeys protocol.CheckerKeys
+	KeyIndexes  map[protocol.BLSKey]uint32
 	// Directory has the handles of Network.
 	Directory *membership.Directory
 }
 
-// listCheckers returns the pool indexes of the checkers of host.
-func listCheckers(chain *protocol.Chain, host wire.Peer) (checkers []uint32) {
-	for checker, end := chain.GetGenesisEpoch().CheckerRange(positions.GetHostIndex(chain, host)); checker < end; checker++ {
-		checkers = append(checkers, checker)
-	}
-	return checkers
-}
-
-func (s *Signer) signMessage(message []byte) protocol.Signature {
-	return s.CheckerKeys.Sign(message, listCheckers(s.Chain, s.Self))
-}
-
 // GetKeys returns the host's keys in epoch, which have no checkers once it has left the pool.
 func (s *Signer) GetKeys(epoch *protocol.Epoch) *signer.PoolKeys {
-	nodeKey := s.Chain.GetGenesisEpoch().Hosts[positions.GetHostIndex(s.Chain, s.Self)].NodeKey
-	return (&signer.Keyring{NodeKey: nodeKey, Keys: s.CheckerKeys}).ForEpoch(s.Chain, epoch)
+	return (&signer.Keyring{NodeKey: s.Directory.GetMember(s.Self).Key, Keys: s.CheckerKeys, Indexes: s.KeyIndexes}).ForEpoch(s.Chain, epoch)
 }
 
 // SignInEpoch signs for all of the host's checkers in epoch. Without any, it returns the zero signature.
@@ -51,7 +39,7 @@ func (s *Signer) SignInEpoch(epoch *protocol.Epoch, message []byte) protocol.Sig
 // committees of excludedBuckets, and returns nil if no checker is left.
 func (s *Signer) NewVote(header *protocol.Header, committees *protocol.Committees, set protocol.ListSet, target wire.Committee, excludedBuckets ...uint32) *wire.Vote {
 	vote := protocol.Vote{HeaderHash: header.Hash(), ListSetHash: set.Hash(), Draw: target.Draw}
-	keys := s.GetKeys(s.Chain.GetEpoch(header.Number))
+	keys := s.GetKeys(committees.Epoch)
 	vote.Checkers = slices.DeleteFunc(slices.Clone(keys.Checkers), func(checker uint32) bool {
 		bucket, _ := committees.Draw(target.Draw).Locate(checker)
 		return target.Draw > 0 && bucket != target.Bucket || slices.Contains(excludedBuckets, bucket)

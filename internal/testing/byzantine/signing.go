@@ -5,7 +5,6 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
-	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -27,7 +26,7 @@ func init() {
 	register(WithholdVotes, api.RoleChecker, "stays connected but sends no signature", newDropHooks(hasCheckerSignature))
 	register(BadSignatures, api.RoleChecker, "sends well-formed signatures of another message", func(b *instance) hooks {
 		// A valid curve point passes every check before the pairing, so it costs the receiver most.
-		return newCorruptionHooks(b, hasCheckerSignature, b.signMessage([]byte("another message")))
+		return newCorruptionHooks(b, hasCheckerSignature, b.SignInEpoch(b.getCurrentEpoch().Epoch, []byte("another message")))
 	})
 	register(HideFraud, "", "neither offers nor sends fraud proofs and evidence to its peers", newDropHooks(func(message wire.Message) bool {
 		return hasType[*wire.GossipNotice](message) || hasType[*wire.GossipRecord](message)
@@ -70,7 +69,7 @@ func newSignAnythingHooks(b *instance) hooks {
 func (s *blindSigner) receiveMessage(sender wire.Peer, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.SealedBlock:
-		if positions.IsProducer(s.Chain, sender) {
+		if s.Directory.IsProducer(sender) {
 			s.sendVote(sender, s.addBlock(&message.Sealed), message.ListSet, wire.Committee{})
 		}
 	case *wire.BackupRequest:
@@ -95,7 +94,7 @@ func (s *blindSigner) findBlock(hash protocol.Hash) *blindBlock {
 func (s *blindSigner) addBlock(sealed *protocol.SealedHeader) *blindBlock {
 	block := s.findBlock(sealed.Header.Hash())
 	if block == nil {
-		block = &blindBlock{sealed: sealed, hash: sealed.Header.Hash(), committees: s.Chain.GetGenesisEpoch().NewCommittees(sealed.Seed()), votes: map[voteKey]*wire.Vote{}}
+		block = &blindBlock{sealed: sealed, hash: sealed.Header.Hash(), committees: s.Chain.GetEpoch(sealed.Header.Number).NewCommittees(sealed.Seed()), votes: map[voteKey]*wire.Vote{}}
 		s.blocks = append(s.blocks[max(0, len(s.blocks)+1-rememberedHeaderCount):], block)
 	}
 	return block
@@ -109,6 +108,6 @@ func (s *blindSigner) sendVote(requester wire.Peer, block *blindBlock, listSet p
 	} else if vote := s.NewVote(&block.sealed.Header, block.committees, listSet, committee); vote != nil {
 		block.votes[key] = vote
 		s.countAct()
-		s.Network.Send(vote, positions.ListProducers(s.Chain)...)
+		s.Network.Send(vote, s.Directory.ResolveEpoch(block.committees.Epoch).ProducerPeers...)
 	}
 }

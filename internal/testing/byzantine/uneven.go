@@ -46,7 +46,7 @@ func newCutHooks(b *instance, getSize func(bucket int) int) hooks {
 	cutBuckets := func(transferCount, bucketCount int) []uint32 {
 		counts, small := make([]int, bucketCount), []int{}
 		for bucket := range counts {
-			counts[bucket] = min(transferCount, min(getSize(bucket), int(b.Chain.GetGenesisEpoch().MaxPayloadSize)*15/16)/int(transferSize.Load()))
+			counts[bucket] = min(transferCount, min(getSize(bucket), int(b.getCurrentEpoch().MaxPayloadSize)*15/16)/int(transferSize.Load()))
 			if transferCount -= counts[bucket]; getSize(bucket) == 0 {
 				small = append(small, bucket)
 			}

@@ -49,7 +49,7 @@ func executeWithholdData(ctx context.Context, r *Run) error {
 	}
 	countVotes := func(isWithheld, isHonest bool) int {
 		return countMatches(signed, func(vote signedBucket) bool {
-			return (vote.bucket == byzantine.GetTargetBucket(r.Chain)) == isWithheld && vote.isHonest == isHonest
+			return (vote.bucket == byzantine.GetTargetBucket(r.Chain.GetGenesisEpoch())) == isWithheld && vote.isHonest == isHonest
 		})
 	}
 	r.ExpectCount("honest_votes_for_withheld_bucket", countVotes(true, true), 0)

@@ -106,7 +106,7 @@ func (s *findingSet) addEvidence(evidence *protocol.Evidence) {
 func (s *findingSet) addFraudProof(proof *protocol.FraudProof, fraud *protocol.FraudError) {
 	kind, culprit := findingInvalidSeal, producerQuorum
 	if !proof.IsSealed {
-		kind, culprit = findingInvalidProposal, s.chain.GetEpoch(proof.Header.Number).Producers[proof.Proposer.Producer].Name
+		kind, culprit = findingInvalidProposal, s.chain.GetFraudEpoch(proof).Producers[proof.Proposer.Producer].Name
 	}
 	s.addFinding(kind, culprit, proof.Header.Height, fmt.Sprintf("/v1/fraud-proofs has a proof at height %d: %v", proof.Header.Height, fraud))
 }
