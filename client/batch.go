@@ -152,7 +152,7 @@ func (s *Sender) beginBatch(ctx context.Context, call *signingCall) error {
 	}
 	if !s.budget.isBatchFunded(call, available) {
 		cost := addSaturating(call.unsignedCost, s.budget.computeReservationFee(call))
-		call.err = fmt.Errorf("%w: the batch's %d unpaid payments need %d with their fees, and %d is available", ErrInsufficientFunds, len(unsigned), cost, available)
+		call.err = fmt.Errorf("%w: the batch's %d unpaid payments need %s with their fees, and %s is available", ErrInsufficientFunds, len(unsigned), s.client.formatAmount(cost), s.client.formatAmount(available))
 	}
 	return call.err
 }

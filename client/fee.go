@@ -46,8 +46,9 @@ func (b *budget) checkFeeIsFunded(request *PaymentRequest, read balanceRead) err
 		return errBalanceChanged
 	}
 	if balance := b.predictBalance(); balance < leastBalance {
-		return fmt.Errorf("%w: account %s has %d available at block %d, and the amount is %d with a fee of %d",
-			ErrInsufficientFunds, b.sender.address, balance, b.sender.reader.account.Certificate.Header.Number, request.Amount, b.getLeastCost(request)-request.Amount)
+		format := b.sender.client.formatAmount
+		return fmt.Errorf("%w: account %s has %s available at block %d, and the amount is %s with a fee of %s",
+			ErrInsufficientFunds, b.sender.address, format(balance), b.sender.reader.account.Certificate.Header.Number, format(request.Amount), format(b.getLeastCost(request)-request.Amount))
 	}
 	return nil
 }

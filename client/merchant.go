@@ -47,7 +47,7 @@ func (e *Expectation) Check(receipt *Receipt) error {
 	case transfer.Recipient != e.Recipient:
 		return fmt.Errorf("%w: the recipient is %s, expected %s", ErrUnexpectedPayment, transfer.Recipient, e.Recipient)
 	case transfer.Amount != e.Amount:
-		return fmt.Errorf("%w: the amount is %d, expected %d", ErrUnexpectedPayment, transfer.Amount, e.Amount)
+		return fmt.Errorf("%w: the amount is %d, expected %d, both in the smallest unit", ErrUnexpectedPayment, transfer.Amount, e.Amount)
 	case e.Memo != nil && getMemoText(transfer) != foldText(*e.Memo):
 		return fmt.Errorf("%w: the memo is %q, expected %q", ErrUnexpectedPayment, memo, *e.Memo)
 	case e.IdempotencyKey != "" && !slices.ContainsFunc(keyForms, hasReferenceOf):

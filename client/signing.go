@@ -132,7 +132,7 @@ func (s *Sender) findPayments(requests []PaymentRequest) (trackers []*tracker, u
 		switch {
 		case err != nil:
 		case found != nil && !matchesRequest(&found.payment.Transfer, request):
-			err = fmt.Errorf("%w, of %d to %s with memo %q", ErrKeyReused, found.payment.Transfer.Amount, found.payment.Transfer.Recipient, getMemoText(&found.payment.Transfer))
+			err = fmt.Errorf("%w, of %s to %s with memo %q", ErrKeyReused, s.client.formatAmount(found.payment.Transfer.Amount), found.payment.Transfer.Recipient, getMemoText(&found.payment.Transfer))
 		case request.needsTransfer(found):
 			found, unsigned, err = nil, append(unsigned, request), cmp.Or(s.checkRequest(request), s.payments.checkSameTerms(request))
 		case found.payment.State == StateUnresolved:
@@ -169,13 +169,13 @@ func (s *Sender) checkRequest(request *PaymentRequest) error {
 		// Package norm inserts that character and JavaScript does not, so the two clients would derive different references.
 		return errors.New("the idempotency key has over 30 consecutive combining marks")
 	case request.IsFeeExact && request.Fee < s.client.getMinFee():
-		return fmt.Errorf("%w: the fee %d is below the chain's min_fee of %d", protocol.ErrInvalid, request.Fee, s.client.getMinFee())
+		return fmt.Errorf("%w: the fee %s is below the chain's min_fee of %s", protocol.ErrInvalid, s.client.formatAmount(request.Fee), s.client.formatAmount(s.client.getMinFee()))
 	case len(request.Memo) > protocol.MaxMemoTextSize:
 		return fmt.Errorf("%w: memo has %d bytes, maximum is %d", protocol.ErrInvalid, len(request.Memo), protocol.MaxMemoTextSize)
 	}
 	err := s.client.chain.GetLatestEpoch().CheckTransferFields(&protocol.Transfer{Amount: request.Amount, Fee: s.getFee(request)})
 	if err == nil && s.hasHighFee(request) && request.Fee >= request.Amount {
-		return fmt.Errorf("%w: %d is at least the amount %d, and min_fee is %d", ErrHighFee, request.Fee, request.Amount, s.client.getMinFee())
+		return fmt.Errorf("%w: %s is at least the amount %s, and min_fee is %s", ErrHighFee, s.client.formatAmount(request.Fee), s.client.formatAmount(request.Amount), s.client.formatAmount(s.client.getMinFee()))
 	}
 	return err
 }
@@ -209,7 +209,8 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 			}
 		}
 		if s.hasHighFee(request) && s.budget.unspentBalance < s.budget.getLeastCost(request) {
-			return fmt.Errorf("%w: %d would be burned for nothing, since the available balance %d does not cover it and the amount %d", ErrHighFee, request.Fee, s.budget.unspentBalance, request.Amount)
+			return fmt.Errorf("%w: %s would be burned for nothing, since the available balance %s does not cover it and the amount %s",
+				ErrHighFee, s.client.formatAmount(request.Fee), s.client.formatAmount(s.budget.unspentBalance), s.client.formatAmount(request.Amount))
 		}
 	}
 	return nil

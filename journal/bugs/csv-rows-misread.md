@@ -50,3 +50,12 @@ It gave the first matcher's result and message on 60,000 random unquoted rows. `
 | Four columns, two with short numbers | 10 µs | 1.4 µs |
 | 102 columns of three digits | 197 ms | 0.19 ms |
 | 603 columns, the last cell omitted | 160 ms | 0.05 ms |
+
+## Fourth finding: a split amount in place of the ID
+
+An independent test of the clients paid 12 under the ID `500` with `ADDRESS,12,500` under `recipient,amount,id`, the case that the second fix had left open. One row cannot decide it, but the file can.
+The matcher now also tries the readings that omit the ID, if that is a number of up to three digits. Such a row is refused if the file has rows without that doubt, and none of those has a numeric ID of up to four digits.
+
+**Cost.** A short numeric ID among text IDs needs quotes if its amount is below 1,000. A file whose IDs are short numbers, or in which every row has the doubt, is read as written, since it cannot be told from a right one.
+
+**Test.** `TestSplitAmountWithoutAnIDIsRefusedUnlessShortNumbersAreTheFilesIDs`.

@@ -43,8 +43,8 @@ type Row struct {
 	fields  []string
 	// source is the row's text, with its quotes.
 	source []byte
-	// separatorUses holds the use of the comma and the period in each column, over all rows so far.
-	separatorUses [][2]separatorUse
+	// columnUses has an element for each of columns.
+	columnUses []columnUse
 }
 
 func (r *Row) findColumn(name string) int {
@@ -83,14 +83,14 @@ func Read(input io.Reader, columns []Column, visit func(*Row) error) error {
 	}
 	var source bytes.Buffer
 	reader := newCSVReader(io.TeeReader(buffered, &source), header.delimiter)
-	row := Row{columns: columns, header: header, separatorUses: make([][2]separatorUse, len(columns))}
+	row := Row{columns: columns, header: header, columnUses: make([]columnUse, len(columns))}
 	for {
 		startOffset := reader.InputOffset()
 		fields, err := reader.Read()
 		if parseError := (*csv.ParseError)(nil); errors.As(err, &parseError) {
 			return &Error{Line: header.line + parseError.StartLine, Message: fmt.Sprintf("%v; enclose the whole value in quotes and double each quote in it", parseError.Err)}
 		} else if errors.Is(err, io.EOF) {
-			return row.checkSeparators()
+			return row.checkAssumptions()
 		} else if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package csvtable
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -23,16 +24,42 @@ type readingMatcher struct {
 	splitEnds [][]int
 	// maxShift bounds the count of cells that such numbers add to the row.
 	maxShift int
+	// canOmitText also allows the readings that omit a required text column.
+	canOmitText bool
 }
 
 // checkReadings fails if another reading of the row has another value in the column at position.
 func (r *Row) checkReadings(position int) error {
-	columnCount := len(r.header.names)
 	// A row has no more cells than columns, so every other reading omits a column.
 	if !r.hasOmissibleColumn() {
 		return nil
 	}
-	m := newReadingMatcher(r)
+	return r.findOtherReading(position, false)
+}
+
+// recordPresentText notes a row such as ADDRESS,12,500 under recipient,amount,id, which may lack its ID. Short numbers
+// are ordinary IDs, so Read fails only if other rows have no such reading, and none of them has an ID of up to four digits.
+func (r *Row) recordPresentText(position int) {
+	textPosition := slices.IndexFunc(r.columns, isRequiredText)
+	if textPosition < 0 || textPosition == position {
+		return
+	}
+	use, text := &r.columnUses[position], r.GetText(r.columns[textPosition].Name)
+	if group, _, _ := strings.Cut(trimCurrency(text), "."); isDigitGroup(group, 1) && !use.presentText.isConfirmed {
+		if err := r.findOtherReading(position, true); err != nil {
+			use.presentText.ambiguity = cmp.Or(use.presentText.ambiguity, err)
+			return
+		}
+	}
+	use.hasCompleteRow, use.presentText.isConfirmed = true, use.presentText.isConfirmed || isDigits(text) && len(text) <= 4
+}
+
+func isRequiredText(column Column) bool { return column.Kind == Text && !column.IsOptional }
+
+// findOtherReading returns the error for a reading with another value in the column at position, or nil.
+func (r *Row) findOtherReading(position int, canOmitText bool) error {
+	m, columnCount := newReadingMatcher(r), len(r.header.names)
+	m.canOmitText = canOmitText
 	omittedCount := columnCount - len(r.fields) + m.maxShift
 	if omittedCount == 0 {
 		return nil
@@ -97,6 +124,9 @@ func newReadingMatcher(r *Row) readingMatcher {
 // currencyPattern matches a unit after a number, as in "500 USD" and "500/-".
 var currencyPattern = regexp.MustCompile(`^([\d.]+)\s*([A-Z]{3}|Rs\.?|/-|\p{Sc})$`)
 
+// unitAmountPattern matches an amount as wallets print it, but not a text such as "12 May".
+var unitAmountPattern = regexp.MustCompile(`^\d[\d\W]*?([A-Z]{2,8}|\.\d+\W*[A-Za-z]{1,8})$`)
+
 func trimCurrency(text string) string {
 	if len(text) > 3 && isDigits(text[:3]) && !isDigits(text) {
 		return currencyPattern.ReplaceAllString(text, "$1")
@@ -132,11 +162,11 @@ func (m *readingMatcher) canFit(start, index int) bool {
 }
 
 // matchColumns returns the cell indexes at which the header's columns from first to end-1 can end, if they begin at
-// one of starts. Only a column that is not required can be omitted.
+// one of starts. Without canOmitText, only a column that is not required can be omitted.
 func (m *readingMatcher) matchColumns(starts []int, first, end int) []int {
 	for index := first; index < end && len(starts) > 0; index++ {
 		var ends []int
-		if column := m.findHeaderColumn(index); column == nil || column.IsOptional {
+		if column := m.findHeaderColumn(index); column == nil || column.IsOptional || m.canOmitText && isRequiredText(*column) {
 			ends = slices.Clone(starts)
 		}
 		for _, start := range starts {
@@ -155,7 +185,7 @@ func (m *readingMatcher) appendValueEnds(ends []int, start, index int) []int {
 	}
 	column, text := m.findHeaderColumn(index), m.fields[start]
 	switch {
-	case column == nil || column.Kind == Number && (isDigits(text) || numberPattern.MatchString(text)):
+	case column == nil || column.Kind == Number && (isDigits(text) || numberPattern.MatchString(text) || unitAmountPattern.MatchString(text)):
 		if m.splitEnds != nil {
 			ends = append(ends, m.splitEnds[start]...)
 		}

@@ -24,6 +24,8 @@ type Options struct {
 	protocol.Parameters
 	// EpochDuration selects version 3 unless it is 0. The other settings are those of NewEpochSettings.
 	EpochDuration time.Duration
+	// Unit needs EpochDuration.
+	Unit protocol.Unit
 }
 
 // NewOptions returns 4 producers, 6 hosts, 60 checkers, 4 buckets and 20 accounts.
@@ -121,6 +123,7 @@ func newNetwork(options Options, accounts Accounts, predecessor *protocol.Certif
 	}
 	if options.EpochDuration > 0 {
 		spec.Epochs, spec.PipelineDepth = NewEpochSettings(spec, options.EpochDuration), max(spec.PipelineDepth, 1)
+		spec.Epochs.Unit = options.Unit
 	}
 	network.Chain = requireValue(genesis.Open())
 	certificate := network.Chain.GenesisCertificate()

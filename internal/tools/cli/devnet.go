@@ -39,6 +39,7 @@ A flag of protocol version 3 migrates an existing network of an earlier version.
 	command.Flags().BoolVar(&isDemo, "demo", false, "send one transfer, print its verified receipt and exit")
 	command.Flags().IntVar(&options.GatewayCount, "gateways", 0, "gateway processes (with --demo, 1 by default)")
 	devnet.AddSizeFlags(command.Flags(), &options.Size)
+	declareGenesisAmountFlags(command, &options.Size.Epochs.Unit, "min-fee", "bond-amount")
 	addSetFlag(command, &assignments)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.GatewayCount < 0 {

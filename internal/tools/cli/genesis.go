@@ -79,8 +79,9 @@ func (s *genesisSummary) writeText(writer io.Writer) {
 	fmt.Fprintf(writer, "Timestamp     %s\n", time.UnixMilli(int64(s.TimestampMS)).UTC().Format(time.RFC3339))
 	fmt.Fprintf(writer, "Blocks        every %s; buckets: %d, draws: %d\n", s.Parameters.BlockInterval(), s.Parameters.BucketCount, s.Parameters.MaxDraws)
 	version := s.Parameters.GetVersion()
+	var unit protocol.Unit
 	if s.Epochs != nil {
-		version = protocol.Version3
+		version, unit = protocol.Version3, s.Epochs.Unit
 	}
 	fmt.Fprintf(writer, "Protocol      version %d, pipeline depth %d\n", version, s.Parameters.GetDepth())
 	if s.MigrationNumber != nil {
@@ -90,11 +91,11 @@ func (s *genesisSummary) writeText(writer io.Writer) {
 		writeEpochSettings(writer, s.Epochs)
 	}
 	// Operators approve the genesis from this text, so it has every parameter.
-	fmt.Fprintf(writer, "Limits        %d transactions a block, %d bytes a bucket, clock drift %s; min_fee %d\n",
-		s.Parameters.MaxBlockTransactions, s.Parameters.MaxPayloadSize, s.Parameters.MaxClockDrift(), s.Parameters.MinFee)
+	fmt.Fprintf(writer, "Limits        %d transactions a block, %d bytes a bucket, clock drift %s; min_fee %s\n",
+		s.Parameters.MaxBlockTransactions, s.Parameters.MaxPayloadSize, s.Parameters.MaxClockDrift(), unit.FormatAmount(s.Parameters.MinFee))
 	fmt.Fprintf(writer, "Lists         %d authors, %d transactions each (max_list_transactions %d)\n",
 		s.Parameters.ListAuthorCount, s.Parameters.GetListLengthLimit(), s.Parameters.MaxListTransactions)
-	fmt.Fprintf(writer, "Accounts      %d, total supply %d\n", s.AccountCount, s.TotalSupply)
+	fmt.Fprintf(writer, "Accounts      %d, total supply %s\n", s.AccountCount, unit.FormatAmount(s.TotalSupply))
 	fmt.Fprintf(writer, "Capture time  %s, with %.0f%% dishonest stake\n", formatYears(s.YearsToCapture), 100*s.DishonestFraction)
 	if s.Predecessor != (protocol.Predecessor{}) {
 		fmt.Fprintf(writer, "Succeeds      number %d of chain %s\n", s.Predecessor.Number, s.Predecessor.ChainID)
@@ -102,8 +103,8 @@ func (s *genesisSummary) writeText(writer io.Writer) {
 }
 
 func writeEpochSettings(writer io.Writer, settings *protocol.EpochSettings) {
-	fmt.Fprintf(writer, "Epochs        every %s; bond_amount %d, unbonding_epochs %d, min_committee_size %d\n",
-		time.Duration(settings.EpochDurationMS)*time.Millisecond, settings.BondAmount, settings.UnbondingEpochs, settings.MinCommitteeSize)
+	fmt.Fprintf(writer, "Epochs        every %s; bond_amount %s, unbonding_epochs %d, min_committee_size %d\n",
+		time.Duration(settings.EpochDurationMS)*time.Millisecond, settings.Unit.FormatAmount(settings.BondAmount), settings.UnbondingEpochs, settings.MinCommitteeSize)
 	if settings.Unit.Name != "" {
 		fmt.Fprintf(writer, "Unit          an amount of 1 is %s\n", settings.Unit.FormatAmount(1))
 	}

@@ -96,6 +96,7 @@ func (b *genesisBuilder) writeGenesis(loadAccounts func() (*genesis.Accounts, er
 func newGenesisCreateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "create", Short: "Assemble a genesis from the operators' public files and a table of accounts", Args: cobra.NoArgs}
 	builder := newGenesisBuilder(command)
+	declareGenesisAmountFlags(command, &builder.inputs.Epochs.Unit, "min-fee", "bond-amount")
 	accountsPath := command.Flags().String("accounts", "", "CSV `file` with the columns address and balance")
 	derivedCount := command.Flags().Uint64("derived-accounts", 0, "fund this many accounts whose keys anyone can compute; needs --test-network")
 	command.MarkFlagsOneRequired("accounts", "derived-accounts")
@@ -103,7 +104,7 @@ func newGenesisCreateCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return builder.writeGenesis(func() (*genesis.Accounts, error) {
 			if command.Flags().Changed("accounts") {
-				return readAccountsFile(*accountsPath)
+				return readAccountsFile(*accountsPath, builder.inputs.Epochs.Unit)
 			}
 			return builder.deriveAccounts(command.Context(), *derivedCount)
 		})
@@ -118,13 +119,13 @@ func (b *genesisBuilder) deriveAccounts(ctx context.Context, count uint64) (*gen
 	return genesis.DeriveAccounts(ctx, count)
 }
 
-func readAccountsFile(path string) (*genesis.Accounts, error) {
+func readAccountsFile(path string, unit protocol.Unit) (*genesis.Accounts, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	accounts, err := genesis.ReadAccountsCSV(file)
+	accounts, err := genesis.ReadAccountsCSV(file, unit)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

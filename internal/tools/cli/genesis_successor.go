@@ -32,6 +32,16 @@ Only a min_fee of 0 becomes the default. The successor of a chain of version 3 r
 	builder.saveEvidence = flags.saveEvidence
 	stateDirectory := command.Flags().String("state", "", "`directory` that 'producer export' or 'gateway export' wrote")
 	requireFlags(command, "predecessor", "state")
+	declareAmountFlags(command, func() (protocol.Unit, error) {
+		_, chain, err := genesis.Load(flags.predecessorPath)
+		if err == nil {
+			chain, err = genesis.ExtendChain(*stateDirectory, chain)
+		}
+		if err != nil {
+			return protocol.Unit{}, err
+		}
+		return overrideUnit(chain.GetUnit(), builder.inputs.Epochs.Unit, command.Flags()), nil
+	}, "min-fee", "bond-amount")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		_, predecessor, err := genesis.Load(flags.predecessorPath)
 		if err != nil {

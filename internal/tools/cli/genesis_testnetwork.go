@@ -63,6 +63,7 @@ One process makes every key, and anyone can compute the keys of the accounts.`,
 	flags.StringVar(&options.apiHost, "api-host", "127.0.0.1", "interface of the APIs; 0.0.0.0 serves other machines")
 	flags.BoolVar(&options.writeAccounts, "write-accounts", false, "write accounts.bin; without it, each producer derives the accounts")
 	devnet.AddSizeFlags(flags, &options.size)
+	declareGenesisAmountFlags(command, &options.size.Epochs.Unit, "min-fee", "bond-amount")
 	flags.Lookup("producers").Hidden, flags.Lookup("hosts").Hidden = true, true // the address lists set them
 	addSetFlag(command, &options.assignments)
 	requireFlags(command, "dir", "producer-addresses", "host-addresses")

@@ -138,7 +138,7 @@ func verifyAccountsFile(ctx context.Context, chain *protocol.Chain, path string)
 }
 
 func verifyAccountsCSV(chain *protocol.Chain, path string) error {
-	accounts, err := readAccountsFile(path)
+	accounts, err := readAccountsFile(path, chain.GetUnit())
 	if err != nil {
 		return err
 	}

@@ -86,6 +86,7 @@ func newMigrateSignCommand() *cobra.Command {
 	var rewards genesis.RewardOptions
 	genesis.AddEpochFlags(command.Flags(), &epochs)
 	genesis.AddRewardFlags(command.Flags(), &rewards)
+	declareGenesisAmountFlags(command, &epochs.Unit, "bond-amount")
 	requireFlags(command, "dir")
 	command.RunE = func(*cobra.Command, []string) error {
 		configuration, role, err := loadAnyRole(flags)

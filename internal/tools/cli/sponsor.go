@@ -29,10 +29,11 @@ func newSponsorCommand() *cobra.Command {
 	var accountLimit, totalLimit, maxFee decimalFlag
 	listenAddress := command.Flags().String("listen", "127.0.0.1:7600", "`host:port` of the service")
 	command.Flags().StringVar(&options.AccountsPath, "accounts", "", "`file` of the accounts that qualify: one address a line, or a table with the column address; changes apply at once")
-	command.Flags().Var(&accountLimit, "account-limit", "the most fees for one account in a period, in the chain's smallest unit")
+	command.Flags().Var(&accountLimit, "account-limit", "the most fees for one account in a period")
 	command.Flags().Var(&totalLimit, "total-limit", "the most fees for all accounts in a period")
 	command.Flags().Var(&maxFee, "max-fee", "the highest fee of one transfer (default: 10 times min_fee, or 10 if that is 0)")
 	command.Flags().DurationVar(&options.Period, "period", 24*time.Hour, "the time after which both limits start again")
+	declareAmountFlags(command, network.readUnit, "account-limit", "total-limit", "max-fee")
 	requireFlags(command, "accounts", "account-limit", "total-limit")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.Period < time.Second {
@@ -68,7 +69,8 @@ func newSponsorCommand() *cobra.Command {
 		defer listener.Close()
 		url, address := "http://"+listener.Addr().String(), options.Key.PublicKey().Address()
 		if err := output.PrintResult(map[string]string{"url": url, "address": address.String()}, func(writer io.Writer) {
-			fmt.Fprintf(writer, "Sponsor %s listens on %s, and has signed %d of %d in this period.\n", address, url, service.GetUsedTotal(), options.TotalLimit)
+			unit := options.Client.Chain().GetUnit()
+			fmt.Fprintf(writer, "Sponsor %s listens on %s, and has signed %s of %s in this period.\n", address, url, unit.FormatAmount(service.GetUsedTotal()), unit.FormatAmount(options.TotalLimit))
 		}); err != nil {
 			return err
 		}

@@ -31,6 +31,7 @@ func newStakeBondCommand() *cobra.Command {
 	command.Flags().StringVar(&nodeDirectory, "node-dir", "", "the host's `directory`")
 	command.Flags().Uint64Var(&request.Round, "round", 0, "the `count` of these keys' earlier bonds, to bond them again after a repayment")
 	command.Flags().Var(&flags.fee, "fee", "the fee of each deposit (default: the going fee)")
+	declareAmountFlags(command, flags.network.readUnit, "fee")
 	command.Flags().BoolVar(&request.AllowHighFee, "allow-high-fee", false, "pay a fee above 10 times min_fee even if it reaches the amount")
 	command.Flags().DurationVar(&timeout, "timeout", defaultSendTimeout, "longest wait for the receipts")
 	requireFlags(command, "node-dir")
@@ -68,7 +69,7 @@ func newStakeBondCommand() *cobra.Command {
 		default:
 			output.PrintProgress("A final deposit becomes a waiting bond in the next epoch, and joins the pool after its host's heartbeat. Keep the host running.")
 		}
-		view := wallet.NewBondingView(sender.Address(), host.NodeKey.PublicKey(), bondings)
+		view := wallet.NewBondingView(sender.Address(), host.NodeKey.PublicKey(), bondings, owner.client.Chain().GetUnit())
 		return errors.Join(output.PrintResult(view, view.WriteText), err)
 	}
 	return command

@@ -117,12 +117,9 @@ func (c *changeFlags) applyTo(proposal *reconfiguration.Proposal) (err error) {
 			err = errors.Join(err, parameters.Set(flag.Name, flag.Value.String()))
 		case flag.Name == "producer-share":
 			settings.ProducerShare = *c.rewards.ProducerShare
-		case flag.Name == "unit":
-			settings.Unit.Name = c.epochs.Unit.Name
-		case flag.Name == "unit-decimals":
-			settings.Unit.Decimals = c.epochs.Unit.Decimals
 		}
 	})
+	settings.Unit = overrideUnit(settings.Unit, c.epochs.Unit, c.flags)
 	settings.EpochDurationMS = cmp.Or(uint64(c.epochs.Duration.Milliseconds()), settings.EpochDurationMS)
 	settings.UnbondingEpochs = cmp.Or(c.epochs.UnbondingEpochs, settings.UnbondingEpochs)
 	settings.BondAmount = cmp.Or(c.epochs.BondAmount, settings.BondAmount)
@@ -141,6 +138,13 @@ func newStakeProposeCommand() *cobra.Command {
 	}
 	output, flags := NewOutput(command), addProposalFlags(command)
 	changes := addChangeFlags(command.Flags())
+	declareAmountFlags(command, func() (protocol.Unit, error) {
+		_, epoch, err := flags.readLatestEpoch(command.Context())
+		if err != nil {
+			return protocol.Unit{}, err
+		}
+		return overrideUnit(epoch.Configuration.Unit, changes.epochs.Unit, command.Flags()), nil
+	}, "min-fee", "bond-amount")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		_, epoch, err := flags.readLatestEpoch(command.Context())
 		if err != nil {

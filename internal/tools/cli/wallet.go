@@ -59,10 +59,13 @@ type walletNetworkFlags struct {
 	*networkFlags
 	genesisHash, stateDirectory     string
 	predecessorPaths, handoverPaths []string
+	// readUnit is the result of newUnitReader.
+	readUnit func() (protocol.Unit, error)
 }
 
 func addWalletNetworkFlags(command *cobra.Command) *walletNetworkFlags {
 	flags := &walletNetworkFlags{networkFlags: addNetworkFlags(command)}
+	flags.readUnit = flags.newUnitReader(command)
 	command.Flags().StringVar(&flags.genesisHash, "genesis-hash", "", "pinned genesis `hash`; without --dir or --genesis, the genesis is downloaded once")
 	command.Flags().StringVar(&flags.stateDirectory, "state-dir", "", "`directory` of nonces, payments and the latest verified block (default: wallet-state in --dir, or in the user's configuration directory)")
 	command.Flags().StringArrayVar(&flags.predecessorPaths, "predecessor-genesis", nil, "genesis `file` of an earlier chain that this wallet has never used; repeat it for several")

@@ -28,7 +28,7 @@ func newWalletSendBatchCommand() *cobra.Command {
 	flags.sponsor.addFlags(command)
 	timeout := command.Flags().Duration("timeout", defaultSendTimeout, "longest wait for the next receipt")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		requests, err := wallet.ReadBatchFile(arguments[0], flags.buildRequest())
+		requests, err := wallet.ReadBatchFile(arguments[0], flags.buildRequest(), flags.network.readUnit)
 		if err != nil {
 			return addFlagHint(err)
 		}

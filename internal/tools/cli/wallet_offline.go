@@ -152,7 +152,7 @@ func newWalletSignCommand() *cobra.Command {
 	}
 	output, flags := addPreparedOutput(command), addAccountFlags(command)
 	flags.addPassphraseFlag(command)
-	genesisPath := command.Flags().String("genesis", "", "genesis `file`: refuse any other chain, and show amounts in its unit (default: the smallest unit)")
+	genesisPath := command.Flags().String("genesis", "", "genesis `file`: refuse any other chain, and also show the amounts in its unit")
 	isConfirmed := command.Flags().Bool("yes", false, "do not ask")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		prepared, err := wallet.ReadPreparedFile(arguments[0], command.InOrStdin())
@@ -167,7 +167,9 @@ func newWalletSignCommand() *cobra.Command {
 				return fmt.Errorf("the payment is for chain %s, and %s has the hash %s", prepared.ChainID, *genesisPath, chain.ID)
 			}
 		}
-		wallet.NewPreparedView(prepared, chain).WriteText(command.ErrOrStderr())
+		view := wallet.NewPreparedView(prepared, chain)
+		view.IsOffline = true
+		view.WriteText(command.ErrOrStderr())
 		if !*isConfirmed {
 			if err := wallet.ConfirmSignature(command.Context(), command.InOrStdin(), command.ErrOrStderr()); err != nil {
 				return err

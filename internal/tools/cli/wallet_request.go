@@ -26,7 +26,8 @@ func newWalletRequestCommand() *cobra.Command {
 	}
 	output, network, key := NewOutput(command), addWalletNetworkFlags(command), addAccountFlags(command)
 	var amount decimalFlag
-	command.Flags().Var(&amount, "amount", "the amount, in the chain's smallest unit")
+	command.Flags().Var(&amount, "amount", "the amount")
+	declareAmountFlags(command, network.readUnit, "amount")
 	reference := command.Flags().String("reference", "", "the order's `number`, which becomes the payment's memo: up to 64 ASCII letters, digits and ._:/#-")
 	lifetime := command.Flags().Duration("expires-in", 15*time.Minute, "time until a payment is late")
 	imagePath := command.Flags().String("qr", "", "save the QR code to this PNG `file`")
@@ -100,7 +101,7 @@ func addInvoiceFlag(command *cobra.Command, usage string) *invoiceFlag {
 // checkAmount fails if --amount was given too, and is not the request's.
 func (f *invoiceFlag) checkAmount(amount decimalFlag) error {
 	if amount.isSet && amount.value != f.invoice.Amount {
-		return fmt.Errorf("the request is for %d, expected --amount %d", f.invoice.Amount, amount.value)
+		return fmt.Errorf("the request is for %d, expected --amount %d, both in the smallest unit", f.invoice.Amount, amount.value)
 	}
 	return nil
 }

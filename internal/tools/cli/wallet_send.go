@@ -24,11 +24,12 @@ type transferFlags struct {
 	testRecipient, amount decimalFlag
 }
 
-func addTransferFlags(command *cobra.Command) *transferFlags {
+func addTransferFlags(command *cobra.Command, network *walletNetworkFlags) *transferFlags {
 	flags := &transferFlags{}
 	command.Flags().StringVar(&flags.recipient, "to", "", "the recipient's `address`")
 	command.Flags().Var(&flags.testRecipient, "to-test-account", "the `index` of a derived account, in place of --to; test networks only")
-	command.Flags().Var(&flags.amount, "amount", "the amount, in the chain's smallest unit")
+	command.Flags().Var(&flags.amount, "amount", "the amount")
+	declareAmountFlags(command, network.readUnit, "amount")
 	command.Flags().StringVar(&flags.memo, "memo", "", "public `text` of up to 238 bytes")
 	command.MarkFlagsMutuallyExclusive("to", "to-test-account")
 	return flags
@@ -55,6 +56,7 @@ func addPayerFlags(command *cobra.Command) *payerFlags {
 	f := &payerFlags{network: addWalletNetworkFlags(command), key: addAccountFlags(command)}
 	f.key.addPassphraseFlag(command)
 	command.Flags().Var(&f.fee, "fee", "the fee (default: the going fee, which is min_fee, or under congestion up to 10 times that, or 10 if that is 0)")
+	declareAmountFlags(command, f.network.readUnit, "fee")
 	command.Flags().BoolVar(&f.request.AllowHighFee, "allow-high-fee", false, "pay a fee above 10 times min_fee, and above 10, even if it reaches the amount or overdraws the account")
 	f.addHistoryFlags(command)
 	command.Flags().BoolVar(&f.request.AllowRetry, "allow-retry", false, "sign a new transfer for an ID whose transfer is failed, expired or replaced, unless another wallet has paid the ID; overrides --new-id")
@@ -176,7 +178,7 @@ type termsFlags struct {
 }
 
 func addTermsFlags(command *cobra.Command, flags *payerFlags) *termsFlags {
-	f := &termsFlags{payer: flags, transfer: addTransferFlags(command)}
+	f := &termsFlags{payer: flags, transfer: addTransferFlags(command, flags.network)}
 	command.Flags().StringVar(&flags.request.IdempotencyKey, "id", "", "idempotency `key`, such as an order number: the same key never pays twice, unless --new-id is passed for one that another wallet has used (default: a fresh one)")
 	f.uri = addInvoiceFlag(command, "pay this payment request, once; with --amount, only if that is its amount")
 	command.MarkFlagsOneRequired("to", "to-test-account", "request")

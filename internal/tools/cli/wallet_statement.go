@@ -89,7 +89,7 @@ func newWalletStatementCommand() *cobra.Command {
 		} else if !statement.IsComplete {
 			err = errors.Join(err, errUnprovedStatement)
 		}
-		view := wallet.NewStatementView(statement, from.text, to.text)
+		view := wallet.NewStatementView(statement, lightClient.Chain().GetUnit(), from.text, to.text)
 		if *isCSV {
 			view.WriteSummary(command.ErrOrStderr())
 			return errors.Join(view.WriteCSV(command.OutOrStdout()), err)

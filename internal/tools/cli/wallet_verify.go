@@ -26,7 +26,8 @@ func newWalletVerifyCommand() *cobra.Command {
 		Example: "  bucketchain wallet verify receipt.bin --genesis devnet/genesis.json --to-test-account 1 --amount 250 --id order-1",
 		Args:    cobra.ExactArgs(1),
 	}
-	output, network, transfer := NewOutput(command), addWalletNetworkFlags(command), addTransferFlags(command)
+	output, network := NewOutput(command), addWalletNetworkFlags(command)
+	transfer := addTransferFlags(command, network)
 	var expected client.Expectation
 	command.Flags().StringVar(&expected.IdempotencyKey, "id", "", "the `key` that the payer had to pass to 'wallet send --id'")
 	command.Flags().BoolVar(&expected.AllowAnyOrder, "any-order", false, "accept the receipt of any order; you must then accept each transfer ID only once")

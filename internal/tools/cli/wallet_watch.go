@@ -127,7 +127,7 @@ func newWalletWatchCommand() *cobra.Command {
 				}
 			}
 			if isWatching = true; statement.HasGap {
-				output.PrintProgress("Warning: %v. This chain's first balance is %d.", client.ErrSuccessorGap, statement.Start.Balance)
+				output.PrintProgress("Warning: %v. This chain's first balance is %s.", client.ErrSuccessorGap, lightClient.Chain().GetUnit().FormatAmount(statement.Start.Balance))
 			}
 			incoming := statement.ListIncoming()
 			skippedCount := min(skipCount, uint64(len(incoming)))
@@ -136,8 +136,8 @@ func newWalletWatchCommand() *cobra.Command {
 				if position.SkipCount == uint64(len(incoming)) {
 					position = wallet.WatchPosition{Start: statement.End} // a restart then needs none of these payments again
 				}
-				if view := (wallet.WatchView{EntryView: wallet.NewEntryView(address, incoming[index]), Position: position.String()}); !output.IsJSON {
-					view.WriteText(writer)
+				if view := (wallet.WatchView{EntryView: wallet.NewEntryView(address, incoming[index]), Position: position.String(), Unit: lightClient.Chain().GetUnit()}); !output.IsJSON {
+					view.WriteText(writer, view.Unit)
 				} else if err := json.NewEncoder(writer).Encode(view); err != nil {
 					return err
 				}

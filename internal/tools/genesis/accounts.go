@@ -64,8 +64,8 @@ func deriveTestAddress(index int) protocol.Address {
 	return protocol.DeriveTestAccountKey(uint64(index)).PublicKey().Address()
 }
 
-// ReadAccountsCSV returns the accounts of a table with the columns address and balance.
-func ReadAccountsCSV(input io.Reader) (*Accounts, error) {
+// ReadAccountsCSV returns the accounts of a table with the columns address and balance. unit is the new chain's.
+func ReadAccountsCSV(input io.Reader, unit protocol.Unit) (*Accounts, error) {
 	var leaves []trie.Leaf
 	var supply uint64
 	lineByAddress := map[protocol.Address]int{}
@@ -79,7 +79,7 @@ func ReadAccountsCSV(input io.Reader) (*Accounts, error) {
 			return row.NewError("address", fmt.Sprintf("repeats line %d; merge the two rows", line))
 		}
 		lineByAddress[address] = row.Line
-		balance, err := row.ParseUint("balance")
+		balance, err := row.ParseAmount("balance", func() (protocol.Unit, error) { return unit, nil })
 		if err != nil {
 			return err
 		}

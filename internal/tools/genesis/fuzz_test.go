@@ -12,7 +12,7 @@ import (
 func FuzzAccountsTableHasItsStatedSupply(f *testing.F) {
 	f.Add(fmt.Sprintf("Address;Balance\r\n%s;1.234.567\r\n'%064x;18446744073708317048\r\n", deriveTestAddress(0), 1))
 	f.Fuzz(func(t *testing.T, table string) {
-		accounts, err := ReadAccountsCSV(strings.NewReader(table))
+		accounts, err := ReadAccountsCSV(strings.NewReader(table), protocol.Unit{})
 		if err != nil {
 			return
 		}

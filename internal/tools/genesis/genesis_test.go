@@ -113,7 +113,7 @@ func TestTooFewDrawsAreRefusedOnlyForANewChainWithValue(t *testing.T) {
 
 func TestAccountsTableIsReadExactlyOrRefused(t *testing.T) {
 	first, second := testchain.GetAddress(0), testchain.GetAddress(1)
-	accounts, err := ReadAccountsCSV(strings.NewReader(fmt.Sprintf("\ufeffBalance;Address\r\n1.000.000;'%s\r\n0;%X\r\n", first, second[:])))
+	accounts, err := ReadAccountsCSV(strings.NewReader(fmt.Sprintf("\ufeffBalance;Address\r\n1.000.000;'%s\r\n0;%X\r\n", first, second[:])), protocol.Unit{})
 	requireSuccess(t, err)
 	if accounts.TotalSupply != 1e6 || accounts.State.GetAccount(first.TrieKey()).Balance != 1e6 || !accounts.State.GetAccount(second.TrieKey()).Exists {
 		t.Errorf("supply is %d, or an account differs", accounts.TotalSupply)
@@ -126,7 +126,7 @@ func TestAccountsTableIsReadExactlyOrRefused(t *testing.T) {
 		"1.2E+63,5": "line 2: address \"1.2E+63\" is not 64 hex digits",
 		"":          "no account",
 	} {
-		_, err := ReadAccountsCSV(bytes.NewReader([]byte("address,balance\n" + rows)))
+		_, err := ReadAccountsCSV(bytes.NewReader([]byte("address,balance\n"+rows)), protocol.Unit{})
 		requireError(t, err, expected)
 	}
 }

@@ -24,8 +24,8 @@ var batchColumns = []csvtable.Column{
 }
 
 // ReadBatchFile returns a copy of template for each row of a CSV file with the columns id, recipient, amount and,
-// optionally, memo.
-func ReadBatchFile(path string, template client.PaymentRequest) (requests []client.PaymentRequest, _ error) {
+// optionally, memo. getUnit is that of csvtable.Row.ParseAmount.
+func ReadBatchFile(path string, template client.PaymentRequest, getUnit func() (protocol.Unit, error)) (requests []client.PaymentRequest, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -44,7 +44,7 @@ func ReadBatchFile(path string, template client.PaymentRequest) (requests []clie
 		if request.Recipient, err = protocol.ParseChecksummedAddress(row.GetText("recipient")); err != nil {
 			return fmt.Errorf("%w: %w", row.NewError("recipient", "is not accepted as an address"), err)
 		}
-		request.Amount, err = row.ParseUint("amount")
+		request.Amount, err = row.ParseAmount("amount", getUnit)
 		requests = append(requests, request)
 		return err
 	})

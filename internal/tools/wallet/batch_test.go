@@ -32,7 +32,7 @@ func readBatch(directory, text string) (rows []string, _ error) {
 	if err := os.WriteFile(path, []byte(strings.ReplaceAll(text, "PAYEE", payee)), 0o600); err != nil {
 		return nil, err
 	}
-	requests, err := wallet.ReadBatchFile(path, client.PaymentRequest{})
+	requests, err := wallet.ReadBatchFile(path, client.PaymentRequest{}, func() (protocol.Unit, error) { return protocol.Unit{Name: "INR", Decimals: 2}, nil })
 	for _, request := range requests {
 		rows = append(rows, fmt.Sprintf("%s/%d/%s", request.IdempotencyKey, request.Amount, request.Memo))
 	}
@@ -137,8 +137,49 @@ func TestSplitNumbersAndOmittedCellsNeverChangeAnAmount(t *testing.T) {
 }
 
 func TestAccountAboveTheHeaderIsRefused(t *testing.T) {
-	_, err := genesis.ReadAccountsCSV(strings.NewReader(fmt.Sprintf("Ann,%s,\"1,000,000\"\nname,address,balance\nZoe,%s,5\n", payee, protocol.Address{2})))
+	_, err := genesis.ReadAccountsCSV(strings.NewReader(fmt.Sprintf("Ann,%s,\"1,000,000\"\nname,address,balance\nZoe,%s,5\n", payee, protocol.Address{2})), protocol.Unit{})
 	if expected := "line 1: a data row precedes the header on line 2"; !strings.Contains(fmt.Sprint(err), expected) {
 		t.Fatalf("got %v, expected %s", err, expected)
+	}
+}
+
+func TestBatchAmountsFollowTheUnitOrAreRefused(t *testing.T) {
+	const header = "id,recipient,amount,memo\n"
+	for text, expected := range map[string]string{
+		header + "a,PAYEE,2500.00 INR\nb,PAYEE,\"1,25,000.5 inr\"\nc,PAYEE,7 INR\n": "[a/250000/ b/12500050/ c/700/]",
+		header + "a,PAYEE,2500.00\nb,PAYEE,12.50\n":                                 "[a/250000/ b/1250/]",
+		header + "a,PAYEE,2500\nb,PAYEE,40\n":                                       "[a/2500/ b/40/]",
+		header + "a,PAYEE,2500.00\nb,PAYEE,40.00\n":                                 `line 2: amount "2500.00" is ambiguous: it may be 2500.00 INR, or 2500 of the smallest unit, which is 25.00 INR`,
+		header + "a,PAYEE,2500\nb,PAYEE,12.50\n":                                    `line 2: amount "2500" is ambiguous`,
+		header + "a,PAYEE,12.50 INR\nb,PAYEE,2500\n":                                `line 3: amount "2500" is ambiguous`,
+		header + "a,PAYEE,2500,50 INR\n":                                            "may be the start of 2500,50 INR",
+		header + "a,PAYEE,1,500.00 inr\n":                                           "may be the start of 1,500.00 inr",
+		header + "a,PAYEE,2500,\"50 INR\"\n":                                        "[a/2500/50 INR]",
+		header + "a,PAYEE,2500,12 May\n":                                            "[a/2500/12 May]",
+		"id;recipient;team;amount;memo\na;PAYEE;7.50 INR;2040\n":                    "in which case amount is 7.50 INR",
+	} {
+		if rows, err := readBatch(t.TempDir(), text); !strings.Contains(fmt.Sprint(rows, err), expected) || (err == nil) != (expected[0] == '[') {
+			t.Errorf("%q: got %q, %v, expected %s", text, rows, err, expected)
+		}
+	}
+	accounts, err := genesis.ReadAccountsCSV(strings.NewReader(fmt.Sprintf("address,balance\n%s,2500.00\n%s,0.25\n", payee, protocol.Address{2})), protocol.Unit{Name: "INR", Decimals: 2})
+	if err != nil || accounts.TotalSupply != 250025 {
+		t.Errorf("got %v, %v, expected a total supply of 250025", accounts, err)
+	}
+}
+
+func TestSplitAmountWithoutAnIDIsRefusedUnlessShortNumbersAreTheFilesIDs(t *testing.T) {
+	for text, expected := range map[string]string{
+		"recipient,amount,id\nPAYEE,900,may-1\nPAYEE,12,500\n":                  `line 3: amount "12" may be the start of 12,500`,
+		"recipient,amount,id,memo\nPAYEE,12,500\nPAYEE,3,750\nPAYEE,9,may-1,\n": `line 2: amount "12" may be the start of 12,500`,
+		"id,amount,recipient\nmay-1,900,PAYEE\n12,500,PAYEE\n":                  "in which case amount is 12,500",
+		"id,amount,recipient\n20270501,900,PAYEE\n12,500,PAYEE\n":               "in which case amount is 12,500",
+		"id,amount,recipient\n1,900,PAYEE\n2,500,PAYEE\n":                       "[1/900/ 2/500/]",
+		"id,amount,recipient\n1,900,PAYEE\n2,5000,PAYEE\nbonus,5,PAYEE\n":       "[1/900/ 2/5000/ bonus/5/]",
+		"recipient,amount,id\nPAYEE,900,may-1\nPAYEE,\"12\",500\n":              "[may-1/900/ 500/12/]",
+	} {
+		if rows, err := readBatch(t.TempDir(), text); !strings.Contains(fmt.Sprint(rows, err), expected) || (err == nil) != (expected[0] == '[') {
+			t.Errorf("%q: got %q, %v, expected %s", text, rows, err, expected)
+		}
 	}
 }

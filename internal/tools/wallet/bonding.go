@@ -14,6 +14,7 @@ type BondingView struct {
 	Owner    string               `json:"owner"`
 	NodeKey  protocol.PublicKey   `json:"node_key"`
 	Checkers []CheckerBondingView `json:"checkers"`
+	Unit     protocol.Unit        `json:"unit,omitzero"`
 }
 
 // CheckerBondingView describes one checker key, which has a bond or else a deposit.
@@ -26,8 +27,8 @@ type CheckerBondingView struct {
 }
 
 // NewBondingView returns the view of the checker keys of one host.
-func NewBondingView(owner protocol.Address, nodeKey protocol.PublicKey, bondings []client.Bonding) *BondingView {
-	view := &BondingView{Owner: owner.String(), NodeKey: nodeKey}
+func NewBondingView(owner protocol.Address, nodeKey protocol.PublicKey, bondings []client.Bonding, unit protocol.Unit) *BondingView {
+	view := &BondingView{Owner: owner.String(), NodeKey: nodeKey, Unit: unit}
 	for _, bonding := range bondings {
 		checker := CheckerBondingView{Status: cmp.Or(string(bonding.Deposit.State), "unsent"), Amount: bonding.Deposit.Transfer.Amount}
 		if bond := bonding.Bond; bond != nil {
@@ -48,9 +49,9 @@ func (v *BondingView) WriteText(writer io.Writer) {
 	for index, checker := range v.Checkers {
 		switch name := fmt.Sprint("checker ", index); {
 		case checker.BondID != nil:
-			writeField(writer, name, "bond %d is %s, balance %d", *checker.BondID, checker.Status, checker.Amount)
+			writeField(writer, name, "bond %d is %s, balance %s", *checker.BondID, checker.Status, v.Unit.FormatAmount(checker.Amount))
 		case checker.DepositID != nil:
-			writeField(writer, name, "deposit %s of %d is %s", checker.DepositID, checker.Amount, checker.Status)
+			writeField(writer, name, "deposit %s of %s is %s", checker.DepositID, v.Unit.FormatAmount(checker.Amount), checker.Status)
 		default:
 			writeField(writer, name, "no deposit was sent")
 		}

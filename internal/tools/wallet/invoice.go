@@ -30,7 +30,7 @@ func NewInvoiceView(invoice *client.Invoice, unit protocol.Unit) (*InvoiceView, 
 // WriteText prints the terms for people.
 func (v *InvoiceView) WriteText(writer io.Writer) {
 	fmt.Fprintf(writer, "Payment request %s\n", v.Reference)
-	writeField(writer, "amount", "%s", v.Unit.FormatAmount(v.Amount))
+	writeField(writer, "amount", "%s", formatWithCount(v.Unit, v.Amount))
 	writeField(writer, "to", "%s", v.Recipient)
 	writeField(writer, "expiry", "%s", v.Expiry.Format(time.RFC3339))
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 const positionVersion = 1
@@ -56,5 +57,6 @@ func ParseWatchPosition(text string) (position WatchPosition, _ error) {
 // WatchView is the printed form of an incoming payment.
 type WatchView struct {
 	EntryView
-	Position string `json:"position"`
+	Position string        `json:"position"`
+	Unit     protocol.Unit `json:"unit,omitzero"`
 }

@@ -82,6 +82,8 @@ type PreparedView struct {
 	CheckerKey protocol.BLSKey    `json:"checker_key,omitzero"`
 	// chain is nil if no genesis is given.
 	chain *protocol.Chain
+	// IsOffline states that chain has only its genesis, whose unit a later configuration may have replaced.
+	IsOffline bool `json:"-"`
 }
 
 // NewPreparedView returns the view of prepared. chain, which may be nil, names it and its unit.
@@ -115,8 +117,24 @@ func (v *PreparedView) WriteText(writer io.Writer) {
 	}
 	writeField(writer, "from", "%s", v.Sender)
 	writeField(writer, "to", "%s", v.Recipient)
-	writeField(writer, "amount", "%s", unit.FormatAmount(v.Amount))
-	writeField(writer, "fee", "%s, paid by %s", unit.FormatAmount(v.Fee), payer)
+	if !v.IsOffline {
+		writeField(writer, "amount", "%s", formatWithCount(unit, v.Amount))
+		writeField(writer, "fee", "%s, paid by %s", formatWithCount(unit, v.Fee), payer)
+		return
+	}
+	writeField(writer, "amount", "%d of the smallest unit", v.Amount)
+	writeField(writer, "fee", "%d, paid by %s", v.Fee, payer)
+	if unit.Name != "" {
+		writeField(writer, "in the genesis", "%s and a fee of %s, unless the chain has since changed its unit", unit.FormatAmount(v.Amount), unit.FormatAmount(v.Fee))
+	}
+}
+
+// formatWithCount adds the count of the smallest unit, which is what gets signed and which no change of the unit affects.
+func formatWithCount(unit protocol.Unit, amount uint64) string {
+	if unit.Name == "" {
+		return unit.FormatAmount(amount)
+	}
+	return fmt.Sprintf("%s (%d of the smallest unit)", unit.FormatAmount(amount), amount)
 }
 
 // ConfirmSignature asks the user if input is a terminal. A script has no one to ask.

@@ -24,6 +24,7 @@ type StakeView struct {
 	Bonds        []BondView `json:"bonds"`
 	// Earnings is nil if no endpoint proves the owner's whole history.
 	Earnings *EarningsView `json:"earnings,omitempty"`
+	Unit     protocol.Unit `json:"unit,omitzero"`
 }
 
 // BondView is the printed form of a protocol.Bond.
@@ -53,7 +54,7 @@ func NewStakeView(owner protocol.Address, bonds *client.Bonds, earnings *client.
 	header, configuration := &bonds.Certificate.Header, bonds.Epoch.Configuration
 	view := &StakeView{
 		Owner: owner.String(), Epoch: bonds.Epoch.Index, Number: header.Number, BlockTime: convertTimestamp(header.TimestampMS),
-		CheckerCount: bonds.Epoch.CheckerCount, BondAmount: configuration.BondAmount, Bonds: []BondView{},
+		CheckerCount: bonds.Epoch.CheckerCount, BondAmount: configuration.BondAmount, Bonds: []BondView{}, Unit: configuration.Unit,
 	}
 	for _, bond := range bonds.ListOwned(owner) {
 		converted := BondView{
@@ -73,18 +74,19 @@ func NewStakeView(owner protocol.Address, bonds *client.Bonds, earnings *client.
 
 // WriteText prints the stake for people.
 func (v *StakeView) WriteText(writer io.Writer) {
+	format := v.Unit.FormatAmount
 	fmt.Fprintf(writer, "Verified bonds: %d\n", len(v.Bonds))
 	writeField(writer, "owner", "%s", v.Owner)
-	writeField(writer, "epoch", "%d, with %d checkers and a bond amount of %d", v.Epoch, v.CheckerCount, v.BondAmount)
+	writeField(writer, "epoch", "%d, with %d checkers and a bond amount of %s", v.Epoch, v.CheckerCount, format(v.BondAmount))
 	writeField(writer, "final block", "%d at %s", v.Number, v.BlockTime.Format(time.RFC3339))
 	if e := v.Earnings; e != nil {
-		writeField(writer, "earned", "%d: %d paid out and %d in bonds, less %d deposited", e.Earned, e.Paid, e.Held, e.Deposited)
+		writeField(writer, "earned", "%s: %s paid out and %s in bonds, less %s deposited", format(e.Earned), format(e.Paid), format(e.Held), format(e.Deposited))
 		if e.Queued > 0 {
-			writeField(writer, "queued", "%d in deposits that a later epoch turns into bonds", e.Queued)
+			writeField(writer, "queued", "%s in deposits that a later epoch turns into bonds", format(e.Queued))
 		}
 	}
 	for _, bond := range v.Bonds {
-		description := fmt.Sprintf("%s since epoch %d, balance %d", bond.Status, bond.StatusEpoch, bond.Balance)
+		description := fmt.Sprintf("%s since epoch %d, balance %s", bond.Status, bond.StatusEpoch, format(bond.Balance))
 		switch {
 		case bond.IsForfeited:
 			description += ", forfeited"

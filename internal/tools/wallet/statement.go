@@ -37,10 +37,10 @@ func NewEntryView(address protocol.Address, entry client.StatementEntry) EntryVi
 	return view
 }
 
-// WriteText prints one line. The memo is quoted.
-func (v *EntryView) WriteText(writer io.Writer) {
-	fmt.Fprintf(writer, "%s  block %-7d %-8s %-4s %12d  %s  fee %d  balance %d  transfer %s  %q\n",
-		v.BlockTime.Format(time.RFC3339), v.Number, v.Result, v.Direction, v.Amount, v.Counterparty, v.PaidFee, v.Balance, v.ID, v.Memo)
+// WriteText prints one line, with the amounts in unit. The memo is quoted.
+func (v *EntryView) WriteText(writer io.Writer, unit protocol.Unit) {
+	fmt.Fprintf(writer, "%s  block %-7d %-8s %-4s %12s  %s  fee %s  balance %s  transfer %s  %q\n",
+		v.BlockTime.Format(time.RFC3339), v.Number, v.Result, v.Direction, unit.FormatAmount(v.Amount), v.Counterparty, unit.FormatAmount(v.PaidFee), unit.FormatAmount(v.Balance), v.ID, v.Memo)
 }
 
 // StatementView is the printed form of a statement.
@@ -53,17 +53,18 @@ type StatementView struct {
 	From string `json:"from,omitempty"`
 	To   string `json:"to,omitempty"`
 	// LastNumber and LastTime are of the latest block, after which the range may have more transfers.
-	LastNumber     uint64      `json:"last_number"`
-	LastTime       time.Time   `json:"last_time"`
-	OpeningBalance uint64      `json:"opening_balance,string"`
-	ClosingBalance uint64      `json:"closing_balance,string"`
-	Transactions   []EntryView `json:"transactions"`
+	LastNumber     uint64        `json:"last_number"`
+	LastTime       time.Time     `json:"last_time"`
+	OpeningBalance uint64        `json:"opening_balance,string"`
+	ClosingBalance uint64        `json:"closing_balance,string"`
+	Transactions   []EntryView   `json:"transactions"`
+	Unit           protocol.Unit `json:"unit,omitzero"`
 }
 
 // NewStatementView returns the view of statement.
-func NewStatementView(statement *client.Statement, from, to string) *StatementView {
+func NewStatementView(statement *client.Statement, unit protocol.Unit, from, to string) *StatementView {
 	end := statement.End
-	view := &StatementView{end.Address.String(), statement.IsComplete, statement.FirstServedNumber, from, to, end.Number, convertTimestamp(end.TimestampMS), statement.OpeningBalance, statement.ClosingBalance, []EntryView{}}
+	view := &StatementView{end.Address.String(), statement.IsComplete, statement.FirstServedNumber, from, to, end.Number, convertTimestamp(end.TimestampMS), statement.OpeningBalance, statement.ClosingBalance, []EntryView{}, unit}
 	for _, entry := range statement.Entries {
 		view.Transactions = append(view.Transactions, NewEntryView(end.Address, entry))
 	}
@@ -73,7 +74,7 @@ func NewStatementView(statement *client.Statement, from, to string) *StatementVi
 // WriteText prints the statement for people.
 func (v *StatementView) WriteText(writer io.Writer) {
 	for _, entry := range v.Transactions {
-		entry.WriteText(writer)
+		entry.WriteText(writer, v.Unit)
 	}
 	v.WriteSummary(writer)
 }
@@ -81,8 +82,8 @@ func (v *StatementView) WriteText(writer io.Writer) {
 // WriteSummary prints everything but the transfers.
 func (v *StatementView) WriteSummary(writer io.Writer) {
 	fmt.Fprintf(writer, "%d verified transfers of %s\n", len(v.Transactions), v.Address)
-	writeField(writer, "opening balance", "%d", v.OpeningBalance)
-	writeField(writer, "closing balance", "%d", v.ClosingBalance)
+	writeField(writer, "opening balance", "%s", v.Unit.FormatAmount(v.OpeningBalance))
+	writeField(writer, "closing balance", "%s", v.Unit.FormatAmount(v.ClosingBalance))
 	if v.IsComplete {
 		writeField(writer, "proved complete", "as of block %d at %s", v.LastNumber, v.LastTime.Format(time.RFC3339))
 	}
