@@ -6,7 +6,7 @@
 |---|---|---|
 | How to find the payments | A proved statement for each address: 100,000 polls, and an underpaid fee can hide a credit. An endpoint's filter: it can omit payments unnoticed. Whole blocks | Whole blocks. The header commits to every ID and result, so nothing can be omitted. At 5,000 transfers/s that is about 1 MB/s |
 | One request for a payment or for a block | A block's ID would stand for other payments after the address file changes | A payment, with the transfer's ID |
-| A queue of undelivered webhooks | The chain already stores them | None. The position stays until a block is acknowledged, so one payment that the receiver always refuses delays all later blocks. Skipping it would lose it |
+| A queue of undelivered webhooks | The chain already stores them | None, until [a failing webhook](bugs/notify-failing-webhook.md) needed one. The position stays until a block is acknowledged, so one payment that the receiver always refuses delays all later blocks. Skipping it would lose it |
 | The signature | An own header; Standard Webhooks | The standard, since receivers have libraries for it. Neither client needs code |
 | A first run that fails and is restarted | Start at the latest block, as the first watch once did; search by the first call's time | The time, stored before any request. A block's timestamp precedes its finality, so a payment that was sent after the call is later unless the local clock is ahead |
 | A rewritten address file | A signal to reload, which a backend can forget; a check of the file before each block | The check. A reader can see a truncated file, so no address is forgotten during a run |

@@ -43,13 +43,13 @@ func listRequiredNames(columns []Column) (names []string) {
 	return names
 }
 
-// isDataRow reports whether text, split at any delimiter, has the values of a row in any order: an address and
-// another value with a digit or, in a table without addresses, a number for each required column.
+// isDataRow reports whether text, split at any delimiter, has the values of a row in any order: an address and, if a
+// row needs more, another value with a digit or, in a table without addresses, a number for each required column.
 func isDataRow(text string, columns []Column) bool {
 	cells := strings.FieldsFunc(text, func(character rune) bool { return character == '\n' || strings.ContainsRune(delimiters, character) })
 	if !slices.ContainsFunc(columns, func(column Column) bool { return column.Kind == Address }) {
 		return len(slices.DeleteFunc(cells, func(cell string) bool { return !numberPattern.MatchString(cell) })) >= len(listRequiredNames(columns))
 	}
 	index := slices.IndexFunc(cells, addressPattern.MatchString)
-	return index >= 0 && slices.ContainsFunc(slices.Delete(cells, index, index+1), digitPattern.MatchString)
+	return index >= 0 && (len(listRequiredNames(columns)) == 1 || slices.ContainsFunc(slices.Delete(cells, index, index+1), digitPattern.MatchString))
 }

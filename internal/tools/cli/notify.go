@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -38,9 +37,6 @@ func newNotifyCommand() *cobra.Command {
 	command.Flags().Var(&after, "after", "continue after this block, in place of the stored position")
 	requireFlags(command, "addresses", "webhook")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if client.CheckEndpointURL(options.WebhookURL) != nil {
-			return errors.New("--webhook is not an http or https URL")
-		}
 		if options.Concurrency < 1 || options.Concurrency > maxWebhookConcurrency {
 			return fmt.Errorf("--concurrency is %d, expected 1 to %d", options.Concurrency, maxWebhookConcurrency)
 		}

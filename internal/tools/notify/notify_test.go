@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -39,7 +41,9 @@ type fixture struct {
 	delays         chan error
 	starts         chan uint64
 	isReceiverDown atomic.Bool
-	nonce          uint64
+	// refusedAmount is that of the payments that get status 500.
+	refusedAmount atomic.Uint64
+	nonce         uint64
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -57,13 +61,15 @@ func newFixture(t *testing.T) *fixture {
 		}
 		if f.isReceiverDown.Load() {
 			writer.WriteHeader(http.StatusBadGateway)
+		} else if event.Data.Amount == f.refusedAmount.Load() {
+			writer.WriteHeader(http.StatusInternalServerError)
 		} else {
 			f.payments <- event.Data
 		}
 	}))
 	t.Cleanup(receiver.Close)
 	f.options = Options{
-		AddressPath: filepath.Join(directory, "addresses"), WebhookURL: receiver.URL, StateDirectory: directory, Concurrency: 1,
+		AddressPath: filepath.Join(directory, "addresses"), WebhookURL: receiver.URL, StateDirectory: directory, Concurrency: 1, orderedRetryTime: time.Hour,
 		OpenClient: func(ctx context.Context) (*client.Client, error) {
 			store, err := client.OpenFileStore(filepath.Join(directory, "client"))
 			if err != nil {
@@ -128,6 +134,19 @@ func (f *fixture) requireAmounts(amounts ...uint64) {
 	}
 }
 
+// requireAmountsInAnyOrder ignores other amounts.
+func (f *fixture) requireAmountsInAnyOrder(amounts ...uint64) {
+	f.t.Helper()
+	for len(amounts) > 0 {
+		select {
+		case payment := <-f.payments:
+			amounts = slices.DeleteFunc(amounts, func(amount uint64) bool { return amount == payment.Amount })
+		case <-time.After(time.Minute):
+			f.t.Fatalf("no webhook has the amounts %d", amounts)
+		}
+	}
+}
+
 func (f *fixture) waitForDelay(cause string) {
 	for !strings.Contains((<-f.delays).Error(), cause) {
 		continue
@@ -137,9 +156,9 @@ func (f *fixture) waitForDelay(cause string) {
 func TestOnlyExecutedPaymentsToFollowedAddressesArePosted(t *testing.T) {
 	f := newFixture(t)
 	f.pay(1, 100)
-	for timestampMS := f.GetLatestBlock().Header.TimestampMS; uint64(time.Now().UnixMilli()) <= timestampMS; {
-		time.Sleep(time.Millisecond)
-	}
+	// An hour of the chain's time separates that payment from the start.
+	f.SetClockOffset(time.Hour)
+	f.AddBlock()
 	f.start()
 	<-f.starts
 	f.pay(2, 101)
@@ -164,6 +183,19 @@ func TestNoPaymentIsMissedWhileTheReceiverOrTheNotifierIsDown(t *testing.T) {
 	f.isReceiverDown.Store(false)
 	f.start()
 	f.requireAmounts(2, 3, 4)
+}
+
+func TestFirstRunIgnoresALocalClockThatIsAhead(t *testing.T) {
+	f := newFixture(t)
+	startTime := time.Now()
+	f.SetClockOffset(-time.Hour)
+	f.pay(1, 1)
+	f.AddBlock()
+	lightClient, err := f.options.OpenClient(t.Context())
+	requireSuccess(t, err)
+	if number, err := findNumberBefore(t.Context(), lightClient, startTime); number != 0 || err != nil {
+		t.Errorf("the first run starts after block %d with the error %v, expected 0", number, err)
+	}
 }
 
 func TestFirstRunWithoutEndpointsStillFixesTheStart(t *testing.T) {
@@ -211,6 +243,103 @@ func TestChangedAddressFileAppliesToTheNextBlock(t *testing.T) {
 	f.writeAddresses(f.getAddress(2) + "\n")
 	f.pay(1, 2)
 	f.requireAmounts(1, 2)
+}
+
+func TestAddressThatAPartlyWrittenFileLackedGetsItsWebhooks(t *testing.T) {
+	for _, restartCount := range []int{0, 1, 2} {
+		t.Run(fmt.Sprint(restartCount), func(t *testing.T) {
+			f := newFixture(t)
+			stop := f.start()
+			<-f.starts
+			f.pay(2, 1)
+			f.pay(3, 2)
+			f.pay(1, 3)
+			f.requireAmounts(3)
+			for range restartCount {
+				stop()
+				stop = f.start()
+				<-f.starts
+			}
+			f.writeAddresses(f.getAddress(1) + "\n" + f.getAddress(2) + "\n")
+			f.requireAmountsInAnyOrder(1)
+			stop()
+			f.writeAddresses(f.getAddress(3))
+			f.start()
+			f.requireAmountsInAnyOrder(2)
+		})
+	}
+}
+
+func TestEmptiedAddressFileHoldsThePositionBeyondTheLookback(t *testing.T) {
+	f := newFixture(t)
+	stop := f.start()
+	<-f.starts
+	f.pay(1, 1)
+	f.requireAmounts(1)
+	stop()
+	f.writeAddresses("")
+	f.start()
+	f.pay(1, 2)
+	f.SetClockOffset(2 * lookbackTime)
+	f.AddBlock()
+	f.waitForDelay("has no address")
+	f.writeAddresses(f.getAddress(1))
+	f.requireAmounts(2)
+}
+
+func TestWebhookThatKeepsFailingIsKeptAndBlocksNoOther(t *testing.T) {
+	f := newFixture(t)
+	f.options.orderedRetryTime = time.Nanosecond
+	f.refusedAmount.Store(7)
+	stop := f.start()
+	<-f.starts
+	f.AddBlock(f.NewTransfer(2, 1, 7, 0), f.NewTransfer(3, 1, 8, 0))
+	f.pay(1, 7)
+	f.pay(1, 9)
+	f.requireAmounts(8, 9)
+	stop()
+	f.refusedAmount.Store(0)
+	f.start()
+	for senders := map[string]bool{}; len(senders) < 2; {
+		if payment := <-f.payments; payment.Amount == 7 {
+			senders[payment.Sender] = true
+		}
+	}
+}
+
+func TestPositionReachesTheLastBlockWithoutAPayment(t *testing.T) {
+	f := newFixture(t)
+	f.options.After = new(uint64(0))
+	f.SetHalted(true)
+	for range 5 {
+		f.AddBlock()
+	}
+	lastNumber := f.GetLatestBlock().Header.Number
+	f.start()
+	<-f.starts
+	var stored position
+	for deadline := time.Now().Add(time.Minute); stored.Number != lastNumber; time.Sleep(10 * time.Millisecond) {
+		requireSuccess(t, durablefile.ReadJSON(filepath.Join(f.options.StateDirectory, positionFileName), positionFormat, &stored))
+		if time.Now().After(deadline) {
+			t.Fatalf("the stored position is %d, expected %d", stored.Number, lastNumber)
+		}
+	}
+}
+
+func TestAfterSurvivesARunWithoutEndpoints(t *testing.T) {
+	f := newFixture(t)
+	f.pay(1, 1)
+	f.SetClockOffset(time.Hour)
+	f.AddBlock()
+	testapi.SetBehavior(testapi.Refuse(api.CodeNotReady), append(f.Hosts, f.Producers...)...)
+	f.options.After = new(uint64(0))
+	stop := f.start()
+	f.waitForDelay("")
+	stop()
+	testapi.SetBehavior(nil, append(f.Hosts, f.Producers...)...)
+	f.options.After = nil
+	f.start()
+	f.requireAmounts(1)
 }
 
 func TestPositionServesOneNotifierAndOneAddressFile(t *testing.T) {

@@ -12,28 +12,33 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-const positionFormat = "bucketchain/notify-position/v1"
+const (
+	positionFormat = "bucketchain/notify-position/v1"
+	// producerClockSpread is the assumed bound on the difference between two producers' clocks.
+	producerClockSpread = time.Second
+)
 
 // position is the durable state of a notifier.
 type position struct {
 	Format string `json:"format"`
 	// AddressPath keeps a notifier of other addresses from advancing this position.
 	AddressPath string `json:"address_file"`
-	// StartTime is that of the first run, which may have ended before any endpoint answered.
+	// StartTime is that of the first run, which may have ended before any endpoint answered. It is zero if the operator chose Number.
 	StartTime time.Time `json:"start_time"`
-	// Every payment up to Number of ChainID is acknowledged. ChainID is zero until the first block is known.
+	// Every payment up to Number of ChainID is acknowledged or in the retry queue. ChainID is zero until the chain is known.
 	ChainID protocol.Hash `json:"chain_id"`
 	Number  uint64        `json:"number"`
 }
 
-// openPosition reads the position at path, or stores a first one.
-func openPosition(path, addressPath string, isReplaced bool) (*position, error) {
+// openPosition reads the position at path. It stores a first one, or one that after replaces.
+func openPosition(path, addressPath string, startTime time.Time, after *uint64) (*position, error) {
 	stored := &position{}
 	switch err := durablefile.ReadJSON(path, positionFormat, stored); {
-	case isReplaced && err == nil:
-		stored.AddressPath = addressPath
-	case isReplaced || errors.Is(err, fs.ErrNotExist):
-		stored = &position{Format: positionFormat, AddressPath: addressPath, StartTime: time.Now()}
+	case after != nil:
+		stored = &position{Format: positionFormat, AddressPath: addressPath, Number: *after}
+		return stored, stored.save(path)
+	case errors.Is(err, fs.ErrNotExist):
+		stored = &position{Format: positionFormat, AddressPath: addressPath, StartTime: startTime}
 		return stored, stored.save(path)
 	case err != nil:
 		return nil, fmt.Errorf("%w; pass --after with the last block that the receiver has processed", err)
@@ -61,25 +66,27 @@ func (p *position) moveToChain(chain *protocol.Chain) error {
 	return nil
 }
 
-// findNumberBefore returns the last known final block whose timestamp is before startTime, or 0.
+// findNumberBefore returns a final block that precedes startTime, or 0. It takes only the time since startTime from
+// the local clock, so an offset of that clock has no effect, and a lagging endpoint or a halt gives an earlier block.
 func findNumberBefore(ctx context.Context, lightClient *client.Client, startTime time.Time) (uint64, error) {
 	latest, err := lightClient.RefreshLatestCertificate(ctx)
 	if err != nil {
 		return 0, err
 	}
-	// The steps double from the latest block, because old blocks may be pruned. low is before startTime, and high is not.
+	startMS := int64(latest.Header.TimestampMS) - (time.Since(startTime) + producerClockSpread).Milliseconds()
+	// The steps double from the latest block, because old blocks may be pruned. low is before startMS or unavailable, and high is neither.
 	low, high := uint64(0), latest.Header.Number+1
-	for step := uint64(1); high-low > 1; step *= 2 {
+	var lowError error
+	for step := uint64(1); high-low > 1; step = min(2*step, high) {
 		number := high - min(step, (high-low)/2)
-		certificate, err := lightClient.GetCertificate(ctx, number)
-		if err != nil {
-			return 0, err
-		}
-		if certificate.Header.TimestampMS < uint64(startTime.UnixMilli()) {
-			low = number
+		if certificate, err := lightClient.GetCertificate(ctx, number); err != nil || int64(certificate.Header.TimestampMS) < startMS {
+			low, lowError = number, err
 		} else {
 			high = number
 		}
+	}
+	if lowError != nil {
+		return 0, fmt.Errorf("no endpoint serves number %d, which may follow the first run's start: %w", low, lowError)
 	}
 	return low, nil
 }

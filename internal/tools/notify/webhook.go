@@ -2,22 +2,29 @@ package notify
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
 )
 
 const (
@@ -25,6 +32,9 @@ const (
 	minSecretSize  = 24
 	webhookTimeout = 15 * time.Second
 	maxAnswerSize  = 64 << 10
+	// defaultPause follows status 429 without Retry-After, and maxPause bounds that header.
+	defaultPause = time.Second
+	maxPause     = time.Hour
 )
 
 // loadSecret returns the key in the file at path. With mayCreate, a missing file gets a random key.
@@ -48,11 +58,26 @@ func loadSecret(path string, mayCreate bool) ([]byte, error) {
 	return key, nil
 }
 
-// webhook posts messages with the headers of the Standard Webhooks specification.
+// parseWebhookURL returns the URL without surrounding white space. Its error omits the URL, which may hold a secret.
+func parseWebhookURL(text string) (string, error) {
+	text = strings.TrimSpace(text)
+	if target, err := url.Parse(text); err != nil || target.Scheme != "http" && target.Scheme != "https" || target.Hostname() == "" {
+		return "", errors.New("--webhook is not an http or https URL; write a /, ? or # in its password as %2F, %3F or %23")
+	}
+	return text, nil
+}
+
+// webhook posts messages with the headers of the Standard Webhooks specification. It is safe for concurrent use.
 type webhook struct {
 	url        string
 	key        []byte
 	httpClient *http.Client
+	// slots bounds the requests in progress.
+	slots *semaphore.Weighted
+
+	mutex sync.Mutex
+	// resumeTime is the end of the pause that the receiver has asked for.
+	resumeTime time.Time
 }
 
 func computeSignature(key []byte, id, timestamp string, body []byte) string {
@@ -61,7 +86,37 @@ func computeSignature(key []byte, id, timestamp string, body []byte) string {
 	return "v1," + base64.StdEncoding.EncodeToString(mac.Sum(nil))
 }
 
-// postMessage makes one attempt, which succeeds only with a 2xx status.
+// postEvent makes one attempt once a slot is free and the receiver's pause has ended, and returns the request's duration.
+func (w *webhook) postEvent(ctx context.Context, event *Event) (time.Duration, error) {
+	body, err := json.Marshal(event)
+	if err != nil {
+		return 0, err
+	}
+	if err := w.slots.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer w.slots.Release(1)
+	for pause := w.extendPause(0); pause > 0 && ctx.Err() == nil; pause = w.extendPause(0) {
+		timing.Sleep(ctx, pause)
+	}
+	startTime := time.Now()
+	if err = w.postMessage(ctx, event.Data.ID.String(), body); err != nil {
+		err = fmt.Errorf("the webhook of payment %s in block %d failed: %w", event.Data.ID, event.Data.Number, err)
+	}
+	return time.Since(startTime), err
+}
+
+// extendPause makes the pause last at least duration from now, and returns what remains of it.
+func (w *webhook) extendPause(duration time.Duration) time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := time.Now()
+	duration = max(duration, w.resumeTime.Sub(now))
+	w.resumeTime = now.Add(duration)
+	return duration
+}
+
+// postMessage succeeds only with a 2xx status.
 func (w *webhook) postMessage(ctx context.Context, id string, body []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, webhookTimeout)
 	defer cancel()
@@ -80,8 +135,33 @@ func (w *webhook) postMessage(ctx context.Context, id string, body []byte) error
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxAnswerSize) // This only keeps the connection open.
-	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("the status is %d, expected 2xx", response.StatusCode)
+	if response.StatusCode/100 == 2 {
+		return nil
 	}
-	return nil
+	if pause := getRequestedPause(response); pause > 0 {
+		return fmt.Errorf("the status is %d, so all webhooks pause for %s", response.StatusCode, w.extendPause(pause).Round(time.Second))
+	}
+	return fmt.Errorf("the status is %d, expected 2xx", response.StatusCode)
+}
+
+// getRequestedPause reads Retry-After as seconds or as a date on the receiver's clock.
+func getRequestedPause(response *http.Response) time.Duration {
+	text := response.Header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(text, 10, 32); err == nil {
+		return min(time.Duration(seconds)*time.Second, maxPause)
+	}
+	if retryTime, err := http.ParseTime(text); err == nil {
+		responseTime, _ := http.ParseTime(response.Header.Get("Date"))
+		return min(retryTime.Sub(cmp.Or(responseTime, time.Now())), maxPause)
+	}
+	if response.StatusCode == http.StatusTooManyRequests {
+		return defaultPause
+	}
+	return 0
+}
+
+// isUnreachable reports whether a request failed before the receiver could see its content.
+func isUnreachable(err error) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op == "dial"
 }
