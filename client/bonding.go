@@ -48,7 +48,7 @@ func (c *Client) BondCheckers(ctx context.Context, sender *Sender, request BondR
 	if err != nil {
 		return nil, err
 	}
-	bondings, payments, err := c.planDeposits(sender, &request, bonds)
+	bondings, payments, err := c.planDeposits(ctx, sender, &request, bonds)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was signed: %w", err)
 	} else if len(payments) == 0 {
@@ -56,7 +56,7 @@ func (c *Client) BondCheckers(ctx context.Context, sender *Sender, request BondR
 	}
 	deposits, err := sender.SendBatch(ctx, payments, nil)
 	for index := range bondings {
-		if bondings[index].Bond == nil && len(deposits) > 0 {
+		if bondings[index].Bond == nil && bondings[index].Deposit.State == "" && len(deposits) > 0 {
 			bondings[index].Deposit, deposits = deposits[0], deposits[1:]
 			if err == nil {
 				err = c.checkDepositIsQueued(ctx, bonds, &bondings[index].Deposit)
@@ -66,13 +66,29 @@ func (c *Client) BondCheckers(ctx context.Context, sender *Sender, request BondR
 	return bondings, err
 }
 
-// planDeposits returns the state of each key in bonds, and a payment for each that has no bond.
-func (c *Client) planDeposits(sender *Sender, request *BondRequest, bonds *Bonds) (bondings []Bonding, payments []PaymentRequest, _ error) {
+// planDeposits returns the state of each key in bonds, and a payment for each that has neither a bond nor a queued deposit.
+func (c *Client) planDeposits(ctx context.Context, sender *Sender, request *BondRequest, bonds *Bonds) (bondings []Bonding, payments []PaymentRequest, _ error) {
 	owner, bondsByKey, memberCount := sender.publicKey, map[protocol.BLSKey]*protocol.Bond{}, 0
 	for index := range bonds.Table.Bonds {
 		bond := &bonds.Table.Bonds[index]
 		if bondsByKey[bond.CheckerKey] = bond; bond.Status <= protocol.BondLeaving {
 			memberCount++
+		}
+	}
+	unbondedKeys := map[protocol.BLSKey]bool{}
+	for _, secretKey := range request.CheckerKeys {
+		if key := secretKey.PublicKey().Bytes(); bondsByKey[key] == nil {
+			unbondedKeys[key] = true
+		}
+	}
+	var queued map[protocol.BLSKey]*Receipt
+	if len(unbondedKeys) > 0 {
+		if err := c.checkNoEvidence(ctx, unbondedKeys); err != nil {
+			return nil, nil, err
+		}
+		var err error
+		if queued, err = c.listQueuedDeposits(ctx, bonds, unbondedKeys); err != nil {
+			return nil, nil, fmt.Errorf("reading the queued deposits: %w", err)
 		}
 	}
 	for _, secretKey := range request.CheckerKeys {
@@ -82,6 +98,13 @@ func (c *Client) planDeposits(sender *Sender, request *BondRequest, bonds *Bonds
 			if bond.OwnerKey != owner {
 				return nil, nil, fmt.Errorf("%w: a checker key already has bond %d, which belongs to %s", protocol.ErrInvalid, bond.ID, bond.OwnerKey.Address())
 			}
+			continue
+		}
+		if receipt := queued[deposit.CheckerKey]; receipt != nil {
+			if queuedOwner := receipt.Proof.Transfer.Sender; queuedOwner != owner {
+				return nil, nil, fmt.Errorf("%w: a checker key already has the queued deposit %s, which belongs to %s", protocol.ErrInvalid, receipt.ID, queuedOwner.Address())
+			}
+			bondings[len(bondings)-1].Deposit = Payment{ChainID: c.chain.ID, ID: receipt.ID, Transfer: receipt.Proof.Transfer, State: StateFinal, Receipt: receipt}
 			continue
 		}
 		payment := PaymentRequest{

@@ -29,3 +29,6 @@ func HoldConfirmedNonce(sender *Sender) (release func()) {
 	sender.scheduler.calls[call], sender.confirmation.isConfirmed = struct{}{}, true
 	return func() { sender.scheduler.endCall(call) }
 }
+
+// CheckNoEvidence is the check that BondCheckers makes for keys without a bond.
+var CheckNoEvidence = (*Client).checkNoEvidence

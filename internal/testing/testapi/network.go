@@ -104,6 +104,12 @@ func (n *Network) SetClockOffset(offset time.Duration) {
 	n.clockOffset = offset
 }
 
+// PutEvidence makes every server serve evidence.
+func (n *Network) PutEvidence(evidence *protocol.Evidence) error {
+	_, err := n.node.Records.PutEvidence(evidence)
+	return err
+}
+
 // GetLatestBlock returns the latest final block.
 func (n *Network) GetLatestBlock() *testchain.Block {
 	n.mutex.Lock()
