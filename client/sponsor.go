@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -31,19 +33,26 @@ type SponsorshipRequest struct {
 	Signature protocol.Ed25519Signature
 }
 
+// maxSponsorBalanceAge bounds how long a keySponsor misses a debit that it did not sign.
+const maxSponsorBalanceAge = time.Second
+
 // keySponsor signs every request that its balance covers.
 type keySponsor struct {
 	client *Client
 	key    protocol.PrivateKey
 
+	// mutex is held during a read, so that concurrent calls share it.
 	mutex sync.Mutex
-	// balance is that of the last read, less the fees that were signed since.
-	balance uint64
+	// balance is that of the last successful read, or math.MaxUint64 before one. readTime is the end of the last attempt.
+	balance  uint64
+	readTime time.Time
+	// signedFees is the sum of the fees that were signed since readTime.
+	signedFees uint64
 }
 
 // NewKeySponsor returns a Sponsor that pays from the account of key, without any limit but its balance.
 func (c *Client) NewKeySponsor(key protocol.PrivateKey) Sponsor {
-	return &keySponsor{client: c, key: key}
+	return &keySponsor{client: c, key: key, balance: math.MaxUint64}
 }
 
 func (k *keySponsor) GetPublicKey(context.Context) (protocol.PublicKey, error) {
@@ -65,27 +74,23 @@ func (k *keySponsor) SignSponsorships(ctx context.Context, requests []Sponsorshi
 	return signatures, nil
 }
 
-// deductFees refuses fees that no producer would admit. A failed read refuses nothing, so that a censor cannot stop the payment.
+// deductFees refuses fees that no producer would admit. A failed read keeps the last balance, so that a censor cannot stop the payment.
 func (k *keySponsor) deductFees(ctx context.Context, feeSum uint64) error {
-	k.mutex.Lock()
-	isCovered := feeSum <= k.balance
-	k.balance -= min(k.balance, feeSum)
-	k.mutex.Unlock()
-	if isCovered {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, feeReadTimeout)
-	defer cancel()
-	account, _ := k.client.requestAccount(ctx, k.key.PublicKey().Address())
-	if account == nil {
-		return nil
-	}
-	if account.Balance < feeSum {
-		return fmt.Errorf("%w: its account %s has %d, and the fees are %d", ErrSponsorRefused, account.Address, account.Balance, feeSum)
-	}
+	callTime, address := time.Now(), k.key.PublicKey().Address()
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.balance = account.Balance - feeSum
+	if age := callTime.Sub(k.readTime); age > maxSponsorBalanceAge || age >= 0 && addSaturating(k.signedFees, feeSum) > k.balance {
+		ctx, cancel := context.WithTimeout(ctx, feeReadTimeout)
+		defer cancel()
+		if account, _ := k.client.requestAccount(ctx, address); account != nil {
+			k.balance = account.Balance
+		}
+		k.readTime, k.signedFees = time.Now(), 0
+	}
+	if k.balance < feeSum {
+		return fmt.Errorf("%w: its account %s has %d, and the fees are %d", ErrSponsorRefused, address, k.balance, feeSum)
+	}
+	k.signedFees = addSaturating(k.signedFees, feeSum)
 	return nil
 }
 

@@ -27,6 +27,7 @@ func newSponsorCommand() *cobra.Command {
 	key.addPassphraseFlag(command)
 	var options sponsor.Options
 	var accountLimit, totalLimit, maxFee decimalFlag
+	command.Flags().BoolVar(&options.IgnoresLostState, "ignore-lost-state", false, "sign at once although the key has sponsored transfers and --state-dir lacks their counts")
 	listenAddress := command.Flags().String("listen", "127.0.0.1:7600", "`host:port` of the service")
 	command.Flags().StringVar(&options.AccountsPath, "accounts", "", "`file` of the accounts that qualify: one address a line, or a table with the column address; changes apply at once")
 	command.Flags().Var(&accountLimit, "account-limit", "the most fees for one account in a period")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"sync"
 	"time"
 
@@ -54,7 +55,7 @@ func (u *usage) addIncrease(key accountNonce, increase uint64) {
 	u.total += increase
 }
 
-// ledger counts a fee when it is signed and never refunds it, so the limits hold whatever becomes of a transfer.
+// ledger counts a fee that can be paid when it is signed, and never refunds it, so the limits hold whatever becomes of a transfer.
 // It is safe for concurrent use.
 type ledger struct {
 	limits Limits
@@ -65,11 +66,27 @@ type ledger struct {
 	used    usage
 }
 
-func openLedger(fileSystem storage.FileSystem, limits Limits) (*ledger, error) {
+// unknownCharge stands for the charges of a lost log. It uses up the total limit of its period.
+var unknownCharge = charge{Fee: math.MaxUint64}
+
+func encodeCharge(encoded charge) []byte {
+	record, _ := binary.Append(nil, binary.BigEndian, encoded) // fails only for a type without a fixed size
+	return record
+}
+
+// openLedger creates a missing log for the period of timestampMS. That period is used up if mayHaveSigned returns true.
+func openLedger(fileSystem storage.FileSystem, limits Limits, timestampMS uint64, mayHaveSigned func() (bool, error)) (*ledger, error) {
 	l := &ledger{limits: limits, used: newUsage()}
 	log, records, err := storage.OpenLog(fileSystem, ledgerFileName)
 	if errors.Is(err, fs.ErrNotExist) {
-		log, err = storage.CreateLog(fileSystem, ledgerFileName, make([]byte, 8))
+		var isLost bool
+		if isLost, err = mayHaveSigned(); err != nil {
+			return nil, err
+		}
+		if records = [][]byte{binary.BigEndian.AppendUint64(nil, timestampMS-timestampMS%uint64(limits.Period.Milliseconds()))}; isLost {
+			records = append(records, encodeCharge(unknownCharge))
+		}
+		log, err = storage.CreateLog(fileSystem, ledgerFileName, records...)
 	}
 	if err != nil {
 		return nil, err
@@ -121,8 +138,7 @@ func (l *ledger) addCharges(charges []charge, timestampMS uint64) error {
 			return newRefusal("the sponsor has reached its total limit until %s", endTime)
 		}
 		added.addIncrease(next.accountNonce, increase)
-		record, _ := binary.Append(nil, binary.BigEndian, next) // fails only for a type without a fixed size
-		records = append(records, record)
+		records = append(records, encodeCharge(next))
 	}
 	if len(records) == 0 {
 		return nil
@@ -134,6 +150,17 @@ func (l *ledger) addCharges(charges []charge, timestampMS uint64) error {
 		l.applyCharge(next)
 	}
 	return nil
+}
+
+// forgetUnknownCharges frees the limits of a period whose log was lost, and keeps any known charge.
+func (l *ledger) forgetUnknownCharges() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.used.fees[unknownCharge.accountNonce] == 0 {
+		return nil
+	}
+	l.used = newUsage()
+	return l.log.Replace(binary.BigEndian.AppendUint64(nil, l.startMS))
 }
 
 // getTotal returns the sum of the fees in the period of timestampMS.

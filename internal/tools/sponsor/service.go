@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -23,6 +25,9 @@ const (
 	maxLifetime = 24 * time.Hour
 	// defaultMaxFeeFactor times min_fee is also the most that a wallet pays by default.
 	defaultMaxFeeFactor = 10
+	// defaultNonceReadTimeout and maxNonceReadCount bound the reads of the senders' accounts for one batch.
+	defaultNonceReadTimeout = time.Second
+	maxNonceReadCount       = 32
 )
 
 // Options configure a Service.
@@ -36,8 +41,12 @@ type Options struct {
 	Limits
 	// MaxFee bounds the fee of one transfer. Zero selects 10 times min_fee, or 10.
 	MaxFee uint64
+	// IgnoresLostState signs in a period whose charges are unknown, because the key has sponsored transfers and StateDirectory has no log.
+	IgnoresLostState bool
 	// OnError receives the failures that the operator must fix. Its calls may be concurrent.
 	OnError func(error)
+	// nonceReadTimeout replaces defaultNonceReadTimeout in tests.
+	nonceReadTimeout time.Duration
 }
 
 // Service decides on requests for fees. It is safe for concurrent use.
@@ -49,6 +58,9 @@ type Service struct {
 
 	accountsMutex sync.Mutex
 	accounts      addressfile.Set
+	// accountsTime is the start of the last read of the accounts, and accountsError its result.
+	accountsTime  time.Time
+	accountsError error
 }
 
 // Open reads the accounts, the latest block and the period's charges.
@@ -66,8 +78,21 @@ func Open(ctx context.Context, options Options) (_ *Service, err error) {
 	if s.directory, err = storage.OpenDirectory(filepath.Join(options.StateDirectory, "sponsor-"+options.Key.PublicKey().Address().Hex()), "sponsor"); err != nil {
 		return nil, err
 	}
-	if s.ledger, err = openLedger(s.directory, options.Limits); err != nil {
+	if s.ledger, err = openLedger(s.directory, options.Limits, options.Client.GetLatestCertificate().Header.TimestampMS, func() (bool, error) {
+		account, err := options.Client.GetAccount(ctx, options.Key.PublicKey().Address())
+		if account == nil {
+			return false, fmt.Errorf("reading the sponsor's account: %w", err)
+		}
+		return account.SponsoredCount > 0, nil
+	}); err != nil {
 		return nil, errors.Join(err, s.directory.Close())
+	}
+	if options.IgnoresLostState {
+		if err := s.ledger.forgetUnknownCharges(); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+	} else if s.ledger.used.fees[unknownCharge.accountNonce] > 0 && s.GetUsedTotal() > 0 {
+		options.OnError(fmt.Errorf("this key has sponsored transfers, and %s lacks their counts, so nothing is signed until the next period; restore that directory, or pass --ignore-lost-state once", options.StateDirectory))
 	}
 	return s, nil
 }
@@ -75,9 +100,9 @@ func Open(ctx context.Context, options Options) (_ *Service, err error) {
 // Close releases the state directory.
 func (s *Service) Close() error { return errors.Join(s.ledger.log.Close(), s.directory.Close()) }
 
-// GetUsedTotal returns the sum of the fees that were signed in the current period.
+// GetUsedTotal returns the sum of the fees that were signed in the current period, up to the total limit.
 func (s *Service) GetUsedTotal() uint64 {
-	return s.ledger.getTotal(s.options.Client.GetLatestCertificate().Header.TimestampMS)
+	return min(s.ledger.getTotal(s.options.Client.GetLatestCertificate().Header.TimestampMS), s.options.TotalLimit)
 }
 
 func newRefusal(format string, arguments ...any) error {
@@ -89,8 +114,8 @@ func (s *Service) grantBatch(ctx context.Context, batch *api.SponsorshipBatch) (
 	if len(batch.Requests) == 0 || len(batch.Requests) > api.MaxBatchSize {
 		return nil, api.NewError(api.CodeBadRequest, "requests has %d elements, expected 1 to %d", len(batch.Requests), api.MaxBatchSize)
 	}
-	latest := &s.options.Client.GetLatestCertificate().Header
-	requests, charges := make([]client.SponsorshipRequest, len(batch.Requests)), make([]charge, len(batch.Requests))
+	arrivalTime, latest := time.Now(), &s.options.Client.GetLatestCertificate().Header
+	requests := make([]client.SponsorshipRequest, len(batch.Requests))
 	for index, encoded := range batch.Requests {
 		transfer := &requests[index].Transfer
 		if err := protocol.Decode(encoded.Transfer, transfer); err != nil || len(encoded.Signature) != len(protocol.Ed25519Signature{}) {
@@ -99,19 +124,22 @@ func (s *Service) grantBatch(ctx context.Context, batch *api.SponsorshipBatch) (
 		if err := s.checkTransfer(transfer, protocol.Ed25519Signature(encoded.Signature), latest.Number); err != nil {
 			return nil, err
 		}
-		charges[index] = charge{accountNonce{transfer.Sender.Address(), transfer.Nonce}, transfer.Fee}
 		// The signature comes first, so that only its owner learns whether an account is listed.
-		if !s.isQualified(charges[index].Address, index == 0) {
-			return nil, newRefusal("account %s does not qualify", charges[index].Address)
+		if err := s.checkAccount(transfer.Sender.Address(), arrivalTime); err != nil {
+			return nil, err
 		}
-	}
-	if err := s.ledger.addCharges(charges, latest.TimestampMS); err != nil {
-		return nil, err
 	}
 	signatures, err := s.signer.SignSponsorships(ctx, requests)
 	if err != nil {
 		s.options.OnError(err)
 		return nil, newRefusal("the sponsor's balance does not cover the fees")
+	}
+	charges := s.listCharges(ctx, requests, latest.Number)
+	if ctx.Err() != nil {
+		return nil, api.NewError(api.CodeNotReady, "the request has ended")
+	}
+	if err := s.ledger.addCharges(charges, latest.TimestampMS); err != nil {
+		return nil, err
 	}
 	var granted api.Sponsorships
 	for _, signature := range signatures {
@@ -141,14 +169,51 @@ func (s *Service) checkTransfer(transfer *protocol.Transfer, signature protocol.
 	return nil
 }
 
-// isQualified keeps the earlier accounts while the file is missing or malformed.
-func (s *Service) isQualified(address protocol.Address, mustReload bool) bool {
-	s.accountsMutex.Lock()
-	defer s.accountsMutex.Unlock()
-	if mustReload {
-		if err := s.accounts.Reload(); err != nil {
-			s.options.OnError(err)
+// listCharges omits each transfer that is expired or whose nonce is used. Such a transfer is still signed, because its
+// wallet may not know that another device took the nonce. A failed read of an account omits nothing.
+func (s *Service) listCharges(ctx context.Context, requests []client.SponsorshipRequest, latestNumber uint64) (charges []charge) {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(s.options.nonceReadTimeout, defaultNonceReadTimeout))
+	defer cancel()
+	var reads errgroup.Group
+	reads.SetLimit(maxNonceReadCount)
+	nextNonces := map[protocol.PublicKey]*uint64{}
+	for index := range requests {
+		if sender := requests[index].Transfer.Sender; nextNonces[sender] == nil {
+			nextNonce := new(uint64)
+			nextNonces[sender] = nextNonce
+			reads.Go(func() error {
+				if account, _ := s.options.Client.GetAccount(ctx, sender.Address()); account != nil {
+					*nextNonce = account.Nonce
+				}
+				return nil
+			})
 		}
 	}
-	return s.accounts.Contains(address)
+	_ = reads.Wait() // no task returns an error
+	for index := range requests {
+		if transfer := &requests[index].Transfer; transfer.Expiry > latestNumber && transfer.Nonce >= *nextNonces[transfer.Sender] {
+			charges = append(charges, charge{accountNonce{transfer.Sender.Address(), transfer.Nonce}, transfer.Fee})
+		}
+	}
+	return charges
+}
+
+// checkAccount uses a read of the accounts that began after arrivalTime, so concurrent requests share one.
+// While the file is missing or malformed, an account without a readable row gets an error that wallets retry.
+func (s *Service) checkAccount(address protocol.Address, arrivalTime time.Time) error {
+	s.accountsMutex.Lock()
+	defer s.accountsMutex.Unlock()
+	if s.accountsTime.Before(arrivalTime) {
+		s.accountsTime = time.Now()
+		if s.accountsError = s.accounts.Reload(); s.accountsError != nil {
+			s.options.OnError(s.accountsError)
+		}
+	}
+	switch {
+	case s.accounts.Contains(address):
+		return nil
+	case s.accountsError != nil:
+		return api.NewError(api.CodeNotReady, "the sponsor's file of accounts is invalid, and no readable row has account %s", address)
+	}
+	return newRefusal("account %s does not qualify", address)
 }

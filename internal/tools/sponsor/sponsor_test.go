@@ -53,7 +53,7 @@ func newFixture(t testing.TB, accountLimit, totalLimit uint64) *fixture {
 	requireSuccess(t, err)
 	f.options = Options{
 		Client: lightClient, Key: protocol.DeriveTestAccountKey(sponsorIndex), AccountsPath: filepath.Join(t.TempDir(), "accounts"), StateDirectory: t.TempDir(),
-		Limits: Limits{accountLimit, totalLimit, math.MaxInt64}, OnError: func(error) {},
+		Limits: Limits{accountLimit, totalLimit, math.MaxInt64}, OnError: func(error) {}, nonceReadTimeout: time.Minute,
 	}
 	f.writeAccounts(0, 1, 2, 3)
 	f.startService()
@@ -171,8 +171,12 @@ func TestChangesOfTheAccountsFileApplyAtOnce(t *testing.T) {
 	f.writeAccounts(1, 4)
 	f.requireAnswer("", f.newRequest(4, 0, 1))
 	f.requireAnswer("does not qualify", f.newRequest(0, 0, 1))
-	requireSuccess(t, os.WriteFile(f.options.AccountsPath, []byte("bkt1"), 0o600))
+	// A malformed row hides no other row, and keeps no removed account.
+	requireSuccess(t, os.WriteFile(f.options.AccountsPath, fmt.Appendln([]byte("bkt1\n"), testchain.GetAddress(4)), 0o600))
 	f.requireAnswer("", f.newRequest(4, 1, 1))
+	f.requireAnswer("is invalid", f.newRequest(1, 0, 1))
+	requireSuccess(t, os.Remove(f.options.AccountsPath))
+	f.requireAnswer("is invalid", f.newRequest(4, 2, 1))
 	f.writeAccounts()
 	f.requireAnswer("does not qualify", f.newRequest(4, 2, 1))
 }
@@ -184,18 +188,52 @@ func TestSecondProcessCannotDoubleTheLimits(t *testing.T) {
 	}
 }
 
-func TestEmptySponsorRefuses(t *testing.T) {
+func TestEmptiedSponsorRefusesAndChargesNothing(t *testing.T) {
 	f := newFixture(t, 10, 100)
-	f.stop()
-	f.options.Key = protocol.NewPrivateKey([32]byte{1})
-	f.startService()
-	// A slow read of the balance refuses nothing.
-	for ctx := t.Context(); ctx.Err() == nil; {
-		if _, err := f.sponsor.SignSponsorships(ctx, []client.SponsorshipRequest{f.newRequest(0, 0, 1)}); errors.Is(err, client.ErrSponsorRefused) {
-			return
-		} else if err != nil {
-			t.Fatal(err)
+	request := f.newRequest(0, 0, 1)
+	f.requireAnswer("", request)
+	f.AddBlock(f.NewTransfer(sponsorIndex, 1, protocol.TestAccountBalance-1, 0))
+	// The balance is read again after a second, and a slow read refuses nothing.
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		if _, err := f.sponsor.SignSponsorships(t.Context(), []client.SponsorshipRequest{request}); errors.Is(err, client.ErrSponsorRefused) {
+			break
+		} else if err != nil || time.Now().After(deadline) {
+			t.Fatalf("error is %v, expected a refusal", err)
 		}
+	}
+	f.requireAnswer("balance does not cover", f.newRequest(1, 0, 5))
+	if total := f.service.GetUsedTotal(); total != 1 {
+		t.Errorf("the used total is %d, expected 1", total)
+	}
+}
+
+func TestDeadTransfersAreSignedWithoutACharge(t *testing.T) {
+	f := newFixture(t, 10, 100)
+	f.AddBlock(f.NewTransfer(0, 1, 1, 0))
+	_, err := f.options.Client.GetAccount(t.Context(), testchain.GetAddress(0))
+	requireSuccess(t, err)
+	f.requireAnswer("", f.newRequest(0, 0, 10), f.newRequest(1, 0, 10, func(transfer *protocol.Transfer) { transfer.Expiry = 1 }), f.newRequest(0, 1, 3))
+	if total := f.service.GetUsedTotal(); total != 3 {
+		t.Errorf("the used total is %d, expected 3", total)
+	}
+}
+
+func TestLostStateRaisesNoLimit(t *testing.T) {
+	f := newFixture(t, 10, 100)
+	sender, err := f.options.Client.OpenSender(t.Context(), protocol.DeriveTestAccountKey(0), client.SenderOptions{Sponsor: f.sponsor})
+	requireSuccess(t, err)
+	defer sender.Close()
+	_, err = sender.Send(t.Context(), client.PaymentRequest{IdempotencyKey: "order", Recipient: testchain.GetAddress(1), Amount: 5})
+	requireSuccess(t, err)
+	f.options.StateDirectory = t.TempDir()
+	for nonce, step := range []struct {
+		ignoresLostState bool
+		problem          string
+	}{{false, "total limit"}, {false, "total limit"}, {true, ""}, {true, "its limit of 10"}} {
+		f.stop()
+		f.options.IgnoresLostState = step.ignoresLostState
+		f.startService()
+		f.requireAnswer(step.problem, f.newRequest(1, uint64(nonce), 10))
 	}
 }
 
@@ -205,7 +243,7 @@ func TestLimitsStartAgainOnlyInALaterPeriod(t *testing.T) {
 		timestampMS, fee uint64
 		isGranted        bool
 	}{{1500, 5, true}, {1999, 1, false}, {2000, math.MaxUint64, false}, {2000, 5, true}, {1500, 1, false}, {2999, 1, false}, {9000, 1, true}} {
-		opened, err := openLedger(fileSystem, limits)
+		opened, err := openLedger(fileSystem, limits, 0, func() (bool, error) { return false, nil })
 		requireSuccess(t, err)
 		if err := opened.addCharges([]charge{{accountNonce{Nonce: uint64(nonce)}, step.fee}}, step.timestampMS); (err == nil) != step.isGranted {
 			t.Errorf("step %d has error %v", nonce, err)

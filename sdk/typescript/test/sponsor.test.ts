@@ -94,6 +94,16 @@ test('a sponsor needs version 3, and an account that covers the fee', async () =
   await assert.rejects((await openWallet(network, {}, { sponsor })).send(ORDER), { code: 'sponsor_refused', message: /has 0/ });
 });
 
+test('a sponsor refuses once its account has been emptied', async () => {
+  const network = createNetwork();
+  const wallet = await openWallet(network, {}, { sponsor: await createSponsor(network) });
+  assert.equal((await wallet.send(ORDER)).state, 'final');
+  const owner = new Wallet(await network.openClient(), getTestSigner(2));
+  assert.equal((await owner.send({ ...ORDER, amount: INITIAL_BALANCE - 2n * FEE })).state, 'final');
+  await new Promise((resolve) => setTimeout(resolve, 1500));
+  await assert.rejects(wallet.send({ ...ORDER, idempotencyKey: 'second' }), { code: 'sponsor_refused', message: /has 0/ });
+});
+
 /** Builds in a new storage, and passes the payment through its file form before and after the signature. */
 async function preparePayment(network: MockNetwork, request: PaymentRequest, options?: BuildOptions): Promise<PreparedPayment> {
   const client = await network.openClient();

@@ -11,6 +11,9 @@ import { buildSignedMessage, requestSignature, verifyEd25519, type Signer } from
 /** The most requests in one call of a Sponsor. */
 export const MAX_SPONSORSHIP_COUNT = 1000;
 
+/** Bounds how long a key sponsor misses a debit that it did not sign. */
+const MAX_BALANCE_AGE_MS = 1000;
+
 /** An unsigned transfer that names the sponsor, with the sender's signature of the purpose `sponsorship request`. */
 export interface SponsorshipRequest {
   readonly transfer: UnsignedTransfer;
@@ -54,16 +57,19 @@ export function createHttpSponsor(url: string, { timeoutMs = 5000, fetch: fetchU
 /** Returns a sponsor that pays from the account of `signer`, without any limit but its balance. */
 export function createKeySponsor(client: LightClient, signer: Signer): Sponsor {
   const address = deriveAddress(signer.publicKey);
-  /** That of the last read, less the fees that were signed since. */
-  let balance = 0n;
+  /** `balance` is that of the last successful read, and `signedFees` the sum of the fees that were signed since the last attempt. */
+  let [balance, signedFees, readTime]: [bigint | undefined, bigint, number] = [undefined, 0n, -Infinity];
   return {
     getPublicKey: () => signer.publicKey,
     async signSponsorships(chainId, requests) {
       const feeSum = requests.reduce((sum, { transfer }) => sum + transfer.fee, 0n);
-      // A failed read refuses nothing, so that a censor cannot stop the payment.
-      if (balance < feeSum) balance = (await client.readLatestAccount(address).catch(() => undefined))?.balance ?? feeSum;
-      requireCondition(balance >= feeSum, 'sponsor_refused', `its account ${address} has ${balance}, and the fees are ${feeSum}`);
-      balance -= feeSum;
+      if (Math.abs(Date.now() - readTime) > MAX_BALANCE_AGE_MS || (balance !== undefined && signedFees + feeSum > balance)) {
+        // A failed read keeps the last balance, so that a censor cannot stop the payment.
+        balance = (await client.readLatestAccount(address).catch(() => undefined))?.balance ?? balance;
+        [signedFees, readTime] = [0n, Date.now()];
+      }
+      requireCondition(balance === undefined || balance >= feeSum, 'sponsor_refused', `its account ${address} has ${String(balance)}, and the fees are ${feeSum}`);
+      signedFees += feeSum;
       const signatures: Uint8Array[] = [];
       for (const { transfer } of requests) signatures.push(await requestSignature(signer, { purpose: 'sponsorship', chainId, transfer }));
       return signatures;
