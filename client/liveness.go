@@ -26,7 +26,7 @@ type chainClock struct {
 }
 
 func (k *chainClock) getHaltTimeout() time.Duration {
-	return cmp.Or(k.view.config.HaltTimeout, 5*time.Second+5*k.view.chain.GetMaxBlockInterval())
+	return cmp.Or(k.view.config.HaltTimeout, 5*time.Second+5*k.view.chain.GetHeadInterval(k.view.verifier.GetLatestCertificate().Header.Number))
 }
 
 // CheckTimestamp fails if header is over half of Config.HaltTimeout old on the local clock.

@@ -118,10 +118,9 @@ func (c *Chain) GetLatestEpoch() *Epoch {
 	return epochs[len(epochs)-1]
 }
 
-// GetMaxBlockInterval returns the longer interval of the two latest epochs, one of which is running. Timeouts use it.
-func (c *Chain) GetMaxBlockInterval() time.Duration {
-	epochs := c.ListEpochs()
-	return max(epochs[len(epochs)-1].BlockInterval(), epochs[max(len(epochs)-2, 0)].BlockInterval())
+// GetHeadInterval returns the longer interval of the final block headNumber and of its child. Timeouts use it.
+func (c *Chain) GetHeadInterval(headNumber uint64) time.Duration {
+	return max(c.GetEpoch(headNumber).BlockInterval(), c.GetEpoch(headNumber+1).BlockInterval())
 }
 
 // GetSafeMinFee returns the lowest fee that is valid both at number and in the latest epoch.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/tools/bench"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -60,4 +61,22 @@ func TestWalletsAndAuditsFollowEpochsThatPayRewards(t *testing.T) {
 		}
 		return !strings.Contains(page, "\nbucketchain_audit_transfers_total 1\n") && !strings.Contains(page, "\nbucketchain_audit_transfers_total 0\n")
 	})
+}
+
+func TestBenchPaysARaisedMinFee(t *testing.T) {
+	t.Chdir(t.TempDir())
+	_, manifest := startDevnet(t, "network", append(strings.Fields("--epoch-duration 4s --min-fee 1"), smallSizeFlags...)...)
+	runBinary(t, strings.Fields("stake propose --dir network --proposal fee.json --min-fee 7")...)
+	for _, node := range manifest.Nodes {
+		runBinary(t, strings.Fields("stake approve --dir network --proposal fee.json --approvals approvals --node-dir network/"+node.Name)...)
+	}
+	runBinary(t, strings.Fields("stake apply --dir network --proposal fee.json --approvals approvals")...)
+	waitUntil(t, "the rise is announced", func() bool {
+		status, err := client.NewEndpoint(manifest.Nodes[0].APIURL, nil).GetStatus(t.Context())
+		return err == nil && status.GoingFee != nil && *status.GoingFee == 7
+	})
+	var result bench.Result
+	if runJSON(t, &result, strings.Fields("bench --dir network --rate 20 --duration 3s --json")...); result.Executed == 0 || result.Refused > 0 {
+		t.Errorf("%d transfers are executed and %d refused, expected no refusal", result.Executed, result.Refused)
+	}
 }

@@ -49,7 +49,8 @@ func (h *Host) getNotReadyReason(height uint64) string {
 // describeMissingVotes returns "" if the host has voted on one of the final blocks of the last stall timeout, or on a later one.
 func (h *Host) describeMissingVotes() string {
 	e, votedNumber := h.environment, h.voter.GetVotedNumber()
-	if votedNumber > 0 && h.finality.GetHead().Header.Number <= votedNumber+e.GetCurrentEpoch().CountBlocks(health.GetStallTimeout(e.Chain)) {
+	headNumber := h.finality.GetHead().Header.Number
+	if votedNumber > 0 && headNumber <= votedNumber+e.GetCurrentEpoch().CountBlocks(health.GetStallTimeout(e.Chain, headNumber)) {
 		return ""
 	}
 	reason := "no vote since the start"

@@ -32,7 +32,7 @@ type prober struct {
 // A producer that starts with a stored alarm has a closed loop and no session.
 func (r *prober) isSealOverdue() bool {
 	p := r.producer
-	return !p.node.Loop.IsClosed() && !p.getBase().IsSealed() && p.status.GetTimeSinceHead() > health.GetMaxLag(p.Chain)
+	return !p.node.Loop.IsClosed() && !p.getBase().IsSealed() && p.status.GetTimeSinceHead() > health.GetMaxLag(p.Chain, p.Ledger.Store.GetHead().Header.Number)
 }
 
 // hasMissedVote also holds for a disconnected mesh host. Only its votes show that a leaf is running.

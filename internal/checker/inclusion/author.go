@@ -56,7 +56,8 @@ func (a *author) handleForward(sender wire.Peer, forward *wire.ListForward) {
 	var accepted []*candidate
 	var missed *protocol.InclusionList
 	pending, source := a.openProposal(proposalKey{forward.Slot, forward.Author}), strconv.Itoa(int(sender))
-	for _, forwarded := range forward.Candidates[:min(len(forward.Candidates), classCount*a.Chain.GetListEpoch(forward.Slot).GetListLengthLimit())] {
+	limit := classCount * a.Chain.GetListEpoch(forward.Slot).GetListLengthLimit()
+	for _, forwarded := range a.selectListable(forward.Slot, forward.Candidates[:min(len(forward.Candidates), limit)]) {
 		entry := &candidate{ListCandidate: forwarded, id: forwarded.Transfer.ComputeID(a.Chain.ID), source: source}
 		if list := a.listed[entry.id]; list != nil {
 			missed = list

@@ -57,11 +57,17 @@ func (f *forwarder) forwardTransfers(table *pendingTable) {
 		}), queue, class, limit)
 	}
 	for _, target := range targets {
-		if len(target.unsent) > 0 {
-			f.SendOrDeliver(&wire.ListForward{Slot: target.slot, Author: target.author, Candidates: target.unsent}, f.getAuthorPeer(target.slot, target.author))
-			target.unsent = nil
+		if candidates := f.selectListable(target.slot, target.unsent); len(candidates) > 0 {
+			f.SendOrDeliver(&wire.ListForward{Slot: target.slot, Author: target.author, Candidates: candidates}, f.getAuthorPeer(target.slot, target.author))
 		}
+		target.unsent = nil
 	}
+}
+
+// selectListable returns the candidates that pay the min_fee of slot. An honest host may hold others around a change of min_fee.
+func (s *componentState) selectListable(slot uint64, candidates []wire.ListCandidate) []wire.ListCandidate {
+	minFee := s.Chain.GetListEpoch(slot).MinFee
+	return slices.DeleteFunc(slices.Clone(candidates), func(entry wire.ListCandidate) bool { return entry.Transfer.Fee < minFee })
 }
 
 // listTargets returns the reachable authors without a known proposal. Those of later slots propose as soon as they

@@ -51,11 +51,12 @@ func (s *Service) advanceTransfers() {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.finalNumber = s.finalNumber
+	minFee := s.Chain.GetListEpoch(s.finalNumber).MinFee
 	table.remove(func(transfer *pendingTransfer) bool {
 		if transfer.list == nil {
 			table.assignList(transfer, s.listed[transfer.id])
 		}
-		return transfer.isWithdrawn || transfer.list == nil && transfer.idleSweepCount > int(unlistedLifetime/sweepInterval)
+		return transfer.isWithdrawn || transfer.list == nil && (transfer.Transfer.Fee < minFee || transfer.idleSweepCount > int(unlistedLifetime/sweepInterval))
 	})
 	s.forwarder.forwardTransfers(table)
 	s.receipts.lookUpReceipts()
@@ -64,9 +65,13 @@ func (s *Service) advanceTransfers() {
 // SubmitForInclusion implements service.Checker. It verifies on the calling goroutine.
 // Submitting a transfer again after it was skipped lists it again.
 func (s *Service) SubmitForInclusion(transfer *protocol.Transfer, funds *service.Account, client string) (protocol.Hash, error) {
-	ids, errs := s.GetCurrentEpoch().VerifyTransfers([]protocol.Transfer{*transfer})
+	epoch := s.GetCurrentEpoch()
+	ids, errs := epoch.WithoutMinFee().VerifyTransfers([]protocol.Transfer{*transfer})
 	if errs[0] != nil {
 		return ids[0], api.NewError(api.CodeInvalidTransfer, "%v", errs[0])
+	}
+	if transfer.Fee < epoch.MinFee {
+		return ids[0], s.explainLowFee(ids[0], transfer.Fee, epoch.MinFee)
 	}
 	entry := candidate{ListCandidate: wire.ListCandidate{Transfer: *transfer}, id: ids[0], source: client}
 	if funds != nil {
@@ -89,6 +94,15 @@ func (s *Service) SubmitForInclusion(transfer *protocol.Transfer, funds *service
 		s.Loop.Post(func() { s.wakeForSubmissions(transferCount) })
 	}
 	return entry.id, nil
+}
+
+// explainLowFee returns nil if the transfer has a list from before a rise of min_fee. A host has no accounts, so its
+// refusal states no outcome.
+func (s *Service) explainLowFee(id protocol.Hash, fee, minFee uint64) error {
+	if s.GetInclusionList(id) != nil {
+		return nil
+	}
+	return api.NewError(api.CodeInvalidTransfer, "fee %d is below min_fee %d, so no list can hold the transfer; only a producer or gateway knows whether it executed earlier", fee, minFee)
 }
 
 // GetInclusionList implements service.Checker.

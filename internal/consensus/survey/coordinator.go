@@ -152,7 +152,7 @@ func (c *Coordinator) isRoundNeeded() bool {
 // isStallRecent reports whether a block is overdue, or was at an earlier call within stallExemptionCount numbers.
 func (c *Coordinator) isStallRecent() bool {
 	head := &c.Finality.GetHead().Header
-	if c.Loop.Now().Sub(time.UnixMilli(int64(head.TimestampMS))) > health.GetMaxLag(c.Chain) {
+	if c.Loop.Now().Sub(time.UnixMilli(int64(head.TimestampMS))) > health.GetMaxLag(c.Chain, head.Number) {
 		c.exemptionEndNumber = head.Number + stallExemptionCount
 	}
 	return head.Number < c.exemptionEndNumber

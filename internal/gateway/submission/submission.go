@@ -99,6 +99,7 @@ func (f *Forwarder) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.H
 	ids, errs := protocol.ComputeTransferIDs(f.Chain.ID, transfers), make([]error, len(transfers))
 	store, refusal := f.Ledger.Store, f.CheckReady()
 	head, accounts := f.readAccounts(listSenders(transfers)...)
+	epoch := f.Chain.GetEpoch(head + 1)
 	var unverified []protocol.Transfer
 	var indexes []int
 	for index := range transfers {
@@ -111,6 +112,8 @@ func (f *Forwarder) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.H
 			errs[index] = query.ExplainStaleTransfer(store, transfer, ids[index], api.CodeExpired, fmt.Errorf("expiry is %d, and number %d is final", transfer.Expiry, head))
 		case refusal != nil:
 			errs[index] = refusal
+		case transfer.Fee < epoch.MinFee:
+			errs[index] = query.ExplainLowFee(f.Chain, head, transfer.Fee, epoch.MinFee)
 		default:
 			// The ID does not cover the signatures.
 			if entry, exists := f.pending.Peek(ids[index]); !exists || entry.signatures != getSignatures(transfer) {
@@ -119,7 +122,7 @@ func (f *Forwarder) SubmitTransfers(transfers []protocol.Transfer) ([]protocol.H
 		}
 	}
 	f.verifiedTransfers.Add(float64(len(unverified)))
-	_, failures := f.GetCurrentEpoch().VerifyTransfers(unverified)
+	_, failures := epoch.VerifyTransfers(unverified)
 	for position, err := range failures {
 		if err != nil {
 			errs[indexes[position]] = api.NewError(api.CodeInvalidTransfer, "%v", err)

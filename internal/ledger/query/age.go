@@ -54,7 +54,8 @@ func (g *AgeGuard) ObserveHead(header *protocol.Header) {
 
 // CheckAge returns a *service.StaleError if the head is too old. It is safe for concurrent use.
 func (g *AgeGuard) CheckAge() error {
-	head, maxAge := g.head.Load(), g.chain.GetMaxBlockInterval()+headAgeMargin
+	head := g.head.Load()
+	maxAge := g.chain.GetHeadInterval(head.number) + headAgeMargin
 	// The second term keeps a timestamp in the future, or a clock that is behind, from extending the limit.
 	age := max(g.loop.Now().Sub(head.timestamp), g.loop.Elapsed()-head.arrivalTime)
 	if age <= maxAge {

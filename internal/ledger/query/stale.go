@@ -12,7 +12,7 @@ func ExplainStaleTransfer(store *blockstore.Store, transfer *protocol.Transfer, 
 	if store.FindRecentTransaction(id) != nil {
 		return nil
 	}
-	if _, errs := store.Chain.GetLatestEpoch().VerifyTransfers([]protocol.Transfer{*transfer}); errs[0] != nil {
+	if _, errs := store.Chain.GetLatestEpoch().WithoutMinFee().VerifyTransfers([]protocol.Transfer{*transfer}); errs[0] != nil {
 		return api.NewError(api.CodeInvalidTransfer, "%v", errs[0])
 	}
 	found, isComplete, err := findTransaction(store, id)

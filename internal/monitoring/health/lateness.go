@@ -18,7 +18,8 @@ type Lateness struct {
 	logger  *slog.Logger
 	getTime func() time.Duration
 
-	mutex sync.Mutex
+	mutex      sync.Mutex
+	headNumber uint64
 	// headTime is 0 until the first head.
 	headTime, total, nextLogTime time.Duration
 	// reported is the counter's last value, below which it must not fall.
@@ -43,7 +44,7 @@ func (l *Lateness) getExcess(now time.Duration) time.Duration {
 	if l.headTime == 0 {
 		return 0
 	}
-	return max(now-l.headTime-GetMaxLag(l.chain), 0)
+	return max(now-l.headTime-GetMaxLag(l.chain, l.headNumber), 0)
 }
 
 // discardWait forgets the current wait, which the node's own pause has caused.
@@ -54,7 +55,7 @@ func (l *Lateness) discardWait() {
 }
 
 // ObserveHead records the arrival of a new final block, and logs a late one.
-func (l *Lateness) ObserveHead() {
+func (l *Lateness) ObserveHead(number uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := l.getTime()
@@ -62,5 +63,5 @@ func (l *Lateness) ObserveHead() {
 		l.logger.Warn("receipts are slow", "time_between_blocks", (now - l.headTime).Round(time.Millisecond))
 		l.nextLogTime = now + logInterval
 	}
-	l.total, l.headTime = l.total+l.getExcess(now), now
+	l.total, l.headTime, l.headNumber = l.total+l.getExcess(now), now, number
 }

@@ -84,14 +84,14 @@ type Monitor struct {
 	tickTime, resumeTime time.Duration
 }
 
-// GetMaxLag returns the longest time that a healthy chain takes for its next block, or for a receipt.
-func GetMaxLag(chain *protocol.Chain) time.Duration {
-	return chain.GetMaxBlockInterval() + lagSlack
+// GetMaxLag returns the longest time that a healthy chain takes for the block after headNumber, or for a receipt.
+func GetMaxLag(chain *protocol.Chain, headNumber uint64) time.Duration {
+	return chain.GetHeadInterval(headNumber) + lagSlack
 }
 
-// GetStallTimeout returns the time without a new head after which finality is stalled.
-func GetStallTimeout(chain *protocol.Chain) time.Duration {
-	return max(stallIntervalCount*chain.GetMaxBlockInterval()+lagSlack, minStallTimeout)
+// GetStallTimeout returns the time without a child of headNumber after which finality is stalled.
+func GetStallTimeout(chain *protocol.Chain, headNumber uint64) time.Duration {
+	return max(stallIntervalCount*chain.GetHeadInterval(headNumber)+lagSlack, minStallTimeout)
 }
 
 // NewMonitor returns the monitor of a node whose disk has startNumber as its latest final number.
@@ -100,7 +100,7 @@ func NewMonitor(options Options, startNumber uint64) *Monitor {
 	now := options.Loop.Elapsed()
 	m := &Monitor{
 		options: options, startNumber: startNumber,
-		number: startNumber, age: ageEstimator{maxLag: GetMaxLag(options.Chain), arrivalTime: now, timestamp: options.Loop.Now()}, tickTime: now,
+		number: startNumber, age: ageEstimator{maxLag: GetMaxLag(options.Chain, startNumber), arrivalTime: now, timestamp: options.Loop.Now()}, tickTime: now,
 	}
 	m.lateness = NewLateness(options.Chain, options.Metrics, options.Logger, options.Loop.Elapsed)
 	addGauge := func(name, help string, getValue func() float64) {
@@ -136,11 +136,11 @@ func (m *Monitor) ObserveHead(header *protocol.Header) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if header.Number > m.number {
-		m.number, m.age.maxLag = header.Number, GetMaxLag(m.options.Chain)
+		m.number, m.age.maxLag = header.Number, GetMaxLag(m.options.Chain, header.Number)
 		if m.describePause(m.options.Loop.Elapsed()) != "" {
 			m.lateness.discardWait()
 		}
-		m.lateness.ObserveHead()
+		m.lateness.ObserveHead(header.Number)
 		m.age.observeHead(getTimestamp(header), m.options.Loop.Elapsed())
 	}
 }
@@ -208,14 +208,21 @@ func (m *Monitor) GetTimeSinceHead() time.Duration {
 }
 
 // IsStalled reports whether no new head has arrived for the stall timeout.
-func (m *Monitor) IsStalled() bool { return m.GetTimeSinceHead() > GetStallTimeout(m.options.Chain) }
+func (m *Monitor) IsStalled() bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.options.Loop.Elapsed()-m.age.arrivalTime > m.getStallTimeout()
+}
+
+// getStallTimeout needs the mutex, or runs on the loop.
+func (m *Monitor) getStallTimeout() time.Duration { return GetStallTimeout(m.options.Chain, m.number) }
 
 // IsHeadOld reports whether head is older than the stall timeout. Unlike IsStalled, it also counts the time before the
 // head arrived, and before the start.
 func (m *Monitor) IsHeadOld(head *protocol.Header) bool {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.age.getAge(m.options.Loop.Elapsed()) > GetStallTimeout(m.options.Chain) || m.number == m.startNumber && m.options.Loop.Now().Sub(getTimestamp(head)) > GetStallTimeout(m.options.Chain)
+	return m.age.getAge(m.options.Loop.Elapsed()) > m.getStallTimeout() || m.number == m.startNumber && m.options.Loop.Now().Sub(getTimestamp(head)) > m.getStallTimeout()
 }
 
 // GetPauseReason returns a reason while the loop is paused, and afterwards while the messages that it handles may
@@ -266,7 +273,7 @@ func (m *Monitor) describeClock(now time.Duration) string {
 }
 
 func (m *Monitor) describeStall(now time.Duration) string {
-	if now-m.age.arrivalTime <= GetStallTimeout(m.options.Chain) {
+	if now-m.age.arrivalTime <= m.getStallTimeout() {
 		return ""
 	}
 	progress := "has no sealed header"

@@ -53,7 +53,8 @@ type Controller struct {
 	estimator     capacityEstimator
 	// retryLimit bounds the blocks from a proposal timeout until the next commit. It is 0 at other times.
 	retryLimit int
-	// minFee and fullBlockSize are the last arguments of Pool.SetMinFee and newCapacityEstimator.
+	// poolConfig, minFee and fullBlockSize are the last arguments of Pool.SetConfig, Pool.SetMinFee and newCapacityEstimator.
+	poolConfig    mempool.Config
 	minFee        uint64
 	fullBlockSize int
 
@@ -75,14 +76,10 @@ type peerState struct {
 
 // New returns a Controller with an empty mempool.
 func New(options Options) *Controller {
-	parameters := &options.GetCurrentEpoch().Parameters
-	poolConfig := mempool.NewConfig(int(parameters.MaxBlockTransactions))
-	if options.MempoolTransfers > 0 {
-		poolConfig = mempool.NewConfig((options.MempoolTransfers + 2) / 3)
-	}
+	poolConfig := options.getPoolConfig()
 	c := &Controller{
 		Options: options, Pool: mempool.New(poolConfig, options.Ledger, mempool.NewHead(&options.Ledger.Store.GetHead().Header)),
-		recipients:        options.Producers,
+		poolConfig: poolConfig, recipients: options.Producers,
 		admittedTransfers: options.NewCounter("admitted_transfers", "Submitted transfers that entered the mempool."),
 		refusedTransfers:  options.NewCounter("refused_transfers", "Submitted transfers that were refused."),
 		droppedTransfers:  options.NewCounter("dropped_forwarded_transfers", "Forwarded transfers that were dropped before verification."),
@@ -101,6 +98,13 @@ func New(options Options) *Controller {
 	}, func() float64 { return float64(c.Pool.GetStats().EvictedCount) })
 	c.Tick()
 	return c
+}
+
+// getPoolConfig returns the mempool's limits in the current epoch.
+func (o *Options) getPoolConfig() mempool.Config {
+	config := mempool.NewConfig(cmp.Or((o.MempoolTransfers+2)/3, int(o.GetCurrentEpoch().MaxBlockTransactions)))
+	config.PipelineDepth = o.Chain.GetDepth()
+	return config
 }
 
 // HandleConnect notes that producer may have missed forwarded transfers.
@@ -138,6 +142,10 @@ func (c *Controller) applyEpochParameters() {
 	if minFee := max(epoch.MinFee, c.Chain.GetEpoch(lastNumber).MinFee); minFee != c.minFee {
 		c.minFee = minFee
 		c.Pool.SetMinFee(minFee)
+	}
+	if config := c.getPoolConfig(); config != c.poolConfig {
+		c.poolConfig = config
+		c.Pool.SetConfig(config)
 	}
 	if fullBlockSize := proposal.CountFullBlock(&epoch.Parameters); epoch.BlockInterval() != c.estimator.interval || fullBlockSize != c.fullBlockSize {
 		c.estimator, c.fullBlockSize = newCapacityEstimator(&epoch.Parameters, fullBlockSize), fullBlockSize

@@ -50,7 +50,8 @@ type intakeWaiter struct {
 
 // admit verifies entries and adds them to the mempool. It makes the cheap checks first, and is safe for concurrent use.
 func (c *Controller) admit(entries []*mempool.Entry, origin mempool.Origin) []error {
-	epoch := c.GetCurrentEpoch()
+	// The pool applies min_fee, and only to a transfer whose nonce is unused.
+	epoch := c.GetCurrentEpoch().WithoutMinFee()
 	errs := c.Pool.Admit(entries, origin, epoch.VerifyReferencedTransfers)
 	for index, entry := range entries {
 		// A transfer that can never be valid gets no retryable refusal.

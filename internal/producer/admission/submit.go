@@ -95,6 +95,8 @@ func (c *Controller) explainRefusal(entry *mempool.Entry, cause error) error {
 	switch {
 	case errors.Is(cause, mempool.ErrAlreadyPending):
 		return nil
+	case errors.Is(cause, mempool.ErrLowFee):
+		return c.explainLowFee(entry)
 	case errors.Is(cause, mempool.ErrUnknownSender):
 		code = api.CodeUnknownSender
 	case errors.Is(cause, mempool.ErrNonceConflict):
@@ -108,6 +110,15 @@ func (c *Controller) explainRefusal(entry *mempool.Entry, cause error) error {
 		return c.explainStaleTransfer(entry, code, cause)
 	}
 	return api.NewError(code, "%v", cause)
+}
+
+// explainLowFee reads the nonce again, because the refusal holds only for a head at which the nonce is unused.
+func (c *Controller) explainLowFee(entry *mempool.Entry) error {
+	headNumber := c.Ledger.Store.GetHead().Header.Number
+	if nonce := c.Ledger.GetAccounts([]protocol.Address{entry.Sender})[0].Nonce; entry.Transfer.Nonce < nonce {
+		return c.explainStaleTransfer(entry, api.CodeNonceUsed, mempool.ErrNonceUsed)
+	}
+	return query.ExplainLowFee(c.Chain, headNumber, entry.Transfer.Fee, c.Chain.GetSafeMinFee(headNumber+1))
 }
 
 // explainStaleTransfer is query.ExplainStaleTransfer within the budget for lookups.

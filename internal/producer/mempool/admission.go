@@ -233,6 +233,7 @@ func (p *Pool) addChunk(entries []*Entry, accounts []trie.Slot, finalNumber uint
 			p.evictCheapest()
 		}
 	}
+	p.evictExcessFees(p.listAffectedSponsors(entries))
 	p.suggestedFee.Store(max(p.lastSuggestedFee, p.computeSuggestedFee()))
 }
 

@@ -69,7 +69,7 @@ func BenchmarkBlock(b *testing.B) {
 					admitTransfers(min(size.pendingCount, 5000))
 				}
 				var selected []*Entry
-				measureStep("select", func() { selected = pool.Select(view, number, size.limit, nil) })
+				measureStep("select", func() { selected = pool.Select(view, number, size.limit) })
 				block := state.Block{Number: number, IDs: make([]protocol.Hash, size.limit), EndIndexes: state.CutBuckets(size.limit, 100), Epoch: protocol.NewChain(protocol.Spec{}, nil, nil).GetGenesisEpoch()}
 				for _, entry := range selected {
 					block.Transfers = append(block.Transfers, entry.Transfer)

@@ -1,6 +1,10 @@
 package mempool
 
-import "github.com/sitarapay/bucketchain/protocol/trie"
+import (
+	"math/bits"
+
+	"github.com/sitarapay/bucketchain/protocol/trie"
+)
 
 const (
 	// reserveDivisor relates each reserve to the backlog limit.
@@ -34,9 +38,9 @@ func (q *senderQueue) getUsage(account trie.Slot) senderUsage {
 		return senderUsage{run: newRun(account)}
 	}
 	r := q.executable
-	if account.Nonce == q.account.Nonce {
+	if account.Nonce == q.account.Nonce && account.SponsoredCount == q.account.SponsoredCount {
 		r.Balance += max(account.Balance, q.account.Balance) - q.account.Balance
-	} else if account.Nonce > q.account.Nonce { // only between a commit and its Finalize
+	} else if q.isOlderThan(account) { // only between a commit and its Finalize
 		index, _ := q.findNonce(account.Nonce)
 		for r = newRun(account); q.canAppendEntry(&r, index); index++ {
 			r.appendTransfer(&q.entries[index].Transfer)
@@ -68,6 +72,20 @@ func (p *Pool) SetBacklog(limit, incomingCount int) {
 	p.incomingCount.Store(int64(incomingCount))
 }
 
+// SetConfig replaces the argument of New. It evicts nothing, and must not run concurrently with SetBacklog.
+func (p *Pool) SetConfig(config Config) {
+	p.mutex.Lock()
+	defer p.unlock()
+	p.config, p.recipientCounts = config, make([]int32, 2<<bits.Len(uint(config.MaxTransferCount)))
+	for _, summary := range p.summaries {
+		for _, entry := range summary.queue.entries[:summary.queue.executable.length] {
+			*p.getRecipientCounter(entry.Transfer.Recipient)++
+		}
+	}
+	p.lowestLimit.Store(int64(config.MaxTransferCount))
+	p.SetBacklog(config.MaxTransferCount, 0)
+}
+
 // GetBacklogLimit returns the limit that SetBacklog has applied.
 func (p *Pool) GetBacklogLimit() int { return int(p.backlogLimit.Load()) }
 
@@ -80,7 +98,7 @@ func (p *Pool) checkCapacity(entry *Entry, origin Origin, sender *senderUsage, u
 	transfer := &entry.Transfer
 	var fee uint64
 	if sender.canPay(transfer) {
-		fee = min(transfer.Fee, sender.fee)
+		fee = min(p.getBacklogFee(transfer), sender.fee)
 	}
 	freeCount, waitingCapacity := p.computeSpace(origin, p.executableCounts.countAhead(fee)+used.checkedCount, used, applied)
 	if sender.canAppend(transfer) {

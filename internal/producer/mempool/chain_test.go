@@ -49,7 +49,7 @@ func (c *chain) setAccount(account int, balance, nonce uint64) {
 	c.accounts[getAddress(account)] = trie.Slot{Exists: true, Account: trie.Account{Balance: balance, Nonce: nonce}}
 }
 
-func (c *chain) selectNext(limit int) []*Entry { return c.pool.Select(c, c.number+1, limit, nil) }
+func (c *chain) selectNext(limit int) []*Entry { return c.pool.Select(c, c.number+1, limit) }
 
 func (c *chain) getHead() Head {
 	return Head{Number: c.number, TimestampMS: c.number * c.intervalMS}

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // feeLevelBits is the precision with which admission compares fees. Outbidding costs 6 to 12% more, so a flood cannot
@@ -16,6 +18,17 @@ func getFeeStep(fee uint64) uint64 { return 1 << max(0, bits.Len64(fee)-feeLevel
 
 // getFeeLevel rounds fee down to one of 496 levels.
 func getFeeLevel(fee uint64) uint64 { return fee &^ (getFeeStep(fee) - 1) }
+
+// getBacklogFee returns the fee with which transfer counts in the backlog. One that only the blocks in flight can execute
+// counts with 0, because it would otherwise displace paying transfers, raise the going fee, and expire for free.
+func (p *Pool) getBacklogFee(transfer *protocol.Transfer) uint64 {
+	if p.isExpiring(transfer.Expiry) {
+		return 0
+	}
+	return transfer.Fee
+}
+
+func (p *Pool) isExpiring(expiry uint64) bool { return expiry <= p.head.Number+p.config.PipelineDepth }
 
 // feeHistogram counts transfers by fee level, highest first. It has no empty bin.
 type feeHistogram []feeBin

@@ -43,7 +43,7 @@ func (p *Pool) Finalize(head Head, transfers []protocol.Transfer) {
 		copy(addresses[start:], protocol.ComputeSenderAddresses(transfers[start:end]))
 		return nil
 	})
-	if addresses = slices.Compact(addresses); needsRecipients {
+	if addresses = appendSponsors(slices.Compact(addresses), transfers); needsRecipients {
 		for i := range transfers {
 			addresses = append(addresses, transfers[i].Recipient)
 		}
@@ -72,6 +72,15 @@ func (p *Pool) SetMinFee(minFee uint64) {
 	for _, summary := range slices.Clone(p.summaries) {
 		p.sweepQueue(summary.queue)
 	}
+}
+
+// Evict removes the pending transfers among ids.
+func (p *Pool) Evict(ids []protocol.Hash) {
+	p.mutex.Lock()
+	defer p.unlock()
+	entries := make([]*Entry, len(ids))
+	p.byID.findValues(entries, func(i int) protocol.Hash { return ids[i] })
+	p.evictEntries(slices.DeleteFunc(entries, func(entry *Entry) bool { return entry == nil }))
 }
 
 // reloadAccounts updates the queues of addresses, and then removes all unfunded sponsored, expired and timed-out transfers.
@@ -148,12 +157,12 @@ func (p *Pool) prefetchReleases(queues []*senderQueue, accounts []trie.Slot) {
 	}
 }
 
-// listDueQueues returns the queues that may hold an expired or timed-out transfer. It costs about 4 ns per sender.
+// listDueQueues returns the queues that may hold an expiring or timed-out transfer. It costs about 4 ns per sender.
 func (p *Pool) listDueQueues() (queues []*senderQueue) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	for i := range p.summaries {
-		if summary := &p.summaries[i]; summary.expiry <= p.head.Number || p.isTimedOut(summary.waitingSince) {
+		if summary := &p.summaries[i]; p.isExpiring(summary.expiry) || p.isTimedOut(summary.waitingSince) {
 			queues = append(queues, summary.queue)
 		}
 	}

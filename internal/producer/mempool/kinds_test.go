@@ -44,7 +44,7 @@ func TestSelectionSkipsNoTransferWhoseCreditDependsOnASponsorOrADeposit(t *testi
 		}
 		pool, transfers := New(NewConfig(100), accounts.NewView(nil), Head{}), test.listed
 		pool.Add(NewEntries(network.Chain.ID, append(test.pending, network.NewTransfer(newAccount, 1, 1, 0))), Local)
-		for _, entry := range pool.Select(accounts.NewView(nil), 1, 100, test.listed) {
+		for _, entry := range pool.Select(ExecuteListed(accounts.NewView(nil), network.Chain.GetEpoch(1), 1, test.listed), 1, 100) {
 			transfers = append(transfers, entry.Transfer)
 		}
 		if results := network.BuildBlock(network.GenesisBlock, transfers...).Results; len(results) <= len(test.listed) || slices.Contains(results, protocol.ResultSkipped) {

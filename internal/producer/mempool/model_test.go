@@ -19,16 +19,11 @@ func init() {
 	}
 }
 
-// listExecutable is the naive model: each sender's pending transfers that the next block can execute after listed.
-func listExecutable(c *chain, pending []*Entry, listed []protocol.Transfer) map[protocol.Address][]*Entry {
+// listExecutable is the naive model: each sender's pending transfers that the next block can execute.
+func listExecutable(c *chain, pending []*Entry) map[protocol.Address][]*Entry {
 	runs := map[protocol.Address][]*Entry{}
 	for address, account := range c.accounts {
 		nonce, balance := account.Nonce, int(account.Balance)
-		for _, transfer := range listed {
-			if transfer.Sender.Address() == address && transfer.Nonce == nonce && transfer.Expiry > c.number {
-				nonce, balance = nonce+1, balance-int(transfer.Amount+transfer.Fee)
-			}
-		}
 		for ; account.Exists; nonce++ {
 			index := slices.IndexFunc(pending, func(entry *Entry) bool {
 				transfer := &entry.Transfer
@@ -60,7 +55,7 @@ type poolModel struct {
 
 func (m *poolModel) checkInvariants(t *rapid.T) {
 	var histogram feeHistogram
-	for _, entries := range listExecutable(m.chain, m.pending, nil) {
+	for _, entries := range listExecutable(m.chain, m.pending) {
 		for i := range entries {
 			histogram.addCount(getFeeLevel(getLowestFee(entries[:i+1])), 1)
 		}
@@ -86,7 +81,7 @@ func (m *poolModel) drawTransfer(t *rapid.T) protocol.Transfer {
 	sender := rapid.IntRange(0, 7).Draw(t, "sender")
 	nonce := int(m.accounts[getAddress(sender)].Nonce) + rapid.SampledFrom([]int{0, 0, 0, 0, 1, 2, -1}).Draw(t, "nonceOffset")
 	if rapid.IntRange(0, 4).Draw(t, "nonceBase") < 4 {
-		nonce += len(listExecutable(m.chain, m.pending, nil)[getAddress(sender)])
+		nonce += len(listExecutable(m.chain, m.pending)[getAddress(sender)])
 	}
 	transfer := makeTransfer(sender, rapid.IntRange(0, 7).Draw(t, "recipient"), uint64(max(0, nonce)))
 	transfer.Expiry = m.number + rapid.SampledFrom([]uint64{100, 100, 100, 3, 2, 1, 0}).Draw(t, "lifetime")
@@ -96,7 +91,7 @@ func (m *poolModel) drawTransfer(t *rapid.T) protocol.Transfer {
 
 // dropRemoved updates pending, and calls checkEviction for each removed transfer that was executable in the final state.
 func (m *poolModel) dropRemoved(checkEviction func(fee uint64)) {
-	for _, entries := range listExecutable(m.chain, m.pending, nil) {
+	for _, entries := range listExecutable(m.chain, m.pending) {
 		for i, entry := range entries {
 			if m.pool.Get(entry.ID) != entry {
 				checkEviction(getLowestFee(entries[:i+1]))
@@ -126,15 +121,8 @@ func (m *poolModel) addTransfers(t *rapid.T) {
 }
 
 // listDependents is the naive model of the transfers that the credits of the covered ones among chosen add to a block.
-func listDependents(parent *chain, pending []*Entry, listed []protocol.Transfer, chosen []*Entry) (added []*Entry) {
+func listDependents(parent *chain, pending []*Entry, chosen []*Entry) (added []*Entry) {
 	accounts := maps.Clone(parent.accounts)
-	for _, transfer := range listed {
-		if address := transfer.Sender.Address(); transfer.Nonce == accounts[address].Nonce && transfer.Expiry > parent.number {
-			account := accounts[address]
-			account.Nonce, account.Balance = account.Nonce+1, account.Balance-min(account.Balance, transfer.Amount+transfer.Fee)
-			accounts[address] = account
-		}
-	}
 	for {
 		index := slices.IndexFunc(pending, func(entry *Entry) bool {
 			account, transfer := accounts[entry.Sender], &entry.Transfer
@@ -188,7 +176,7 @@ func (m *poolModel) checkSelection(t *rapid.T, available map[protocol.Address][]
 
 // buildBlocks selects a chain of blocks that are not final, finalizes some of them and discards the others.
 func (m *poolModel) buildBlocks(t *rapid.T) {
-	parent, finalRuns := m.clone(), listExecutable(m.chain, m.pending, nil)
+	parent, finalRuns := m.clone(), listExecutable(m.chain, m.pending)
 	// A sender whose first transfer only lacks an earlier nonce is left out.
 	eligible := slices.DeleteFunc(slices.Clone(m.pending), func(entry *Entry) bool {
 		account, first := m.accounts[entry.Sender], entry
@@ -202,12 +190,12 @@ func (m *poolModel) buildBlocks(t *rapid.T) {
 	blocks := make([][]protocol.Transfer, rapid.IntRange(1, 3).Draw(t, "depth"))
 	for index := range blocks {
 		listed, limit := rapid.SliceOfN(rapid.Custom(m.drawTransfer), 0, 3).Draw(t, "listed"), rapid.IntRange(0, 12).Draw(t, "limit")
-		selected := m.pool.Select(parent, parent.number+1, limit, listed)
-		chosen := m.checkSelection(t, listExecutable(parent, eligible, listed), selected, limit)
-		if expected := min(limit, len(chosen)+len(listDependents(parent, eligible, listed, chosen))); len(selected) != expected {
+		parent.apply(listed)
+		selected := m.pool.Select(parent, parent.number+1, limit)
+		chosen := m.checkSelection(t, listExecutable(parent, eligible), selected, limit)
+		if expected := min(limit, len(chosen)+len(listDependents(parent, eligible, chosen))); len(selected) != expected {
 			t.Fatalf("selected %d transfers, expected %d", len(selected), expected)
 		}
-		parent.apply(listed)
 		blocks[index] = listed
 		for _, entry := range selected {
 			blocks[index] = append(blocks[index], entry.Transfer)

@@ -3,12 +3,11 @@
 // A transfer is executable if the pool holds every nonce between its account's and its own, and the balance covers
 // its fee after the amounts and fees of those transfers. Any other transfer is waiting, and is evicted after a timeout.
 // An executable transfer is evicted only from a full pool, for one with a higher fee, or once its sponsor cannot pay.
-// A sponsor's balance covers all of its pending fees, and the senders' balances need not.
+// A sponsor's balance covers all of its pending fees after its own executable transfers.
 package mempool
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +28,8 @@ type Config struct {
 	// MaxTransferCount bounds the admission of submitted transfers, of which a third may be waiting. Forwarded
 	// transfers and the reserve for local ones (see computeSpace) can add up to 5/16 more.
 	MaxTransferCount int
+	// PipelineDepth is the count of blocks after the last final one whose transfers may be selected already.
+	PipelineDepth uint64
 }
 
 // NewConfig returns the default limits: three blocks of maxBlockTransactions transfers.
@@ -91,18 +92,14 @@ type Pool struct {
 // New returns an empty pool on top of head. accounts reads the latest final state, and may run ahead of Finalize.
 func New(config Config, accounts Accounts, head Head) *Pool {
 	p := &Pool{
-		config:          config,
-		accounts:        accounts,
-		head:            head,
-		senders:         newIndex(func(queue *senderQueue) protocol.Address { return queue.address }),
-		byID:            newIndex(func(entry *Entry) protocol.Hash { return entry.ID }),
-		byShortID:       newIndex(func(entry *Entry) uint64 { return entry.ShortID }),
-		sponsors:        map[protocol.Address]sponsorship{},
-		recipientCounts: make([]int32, 2<<bits.Len(uint(config.MaxTransferCount))),
+		accounts:  accounts,
+		head:      head,
+		senders:   newIndex(func(queue *senderQueue) protocol.Address { return queue.address }),
+		byID:      newIndex(func(entry *Entry) protocol.Hash { return entry.ID }),
+		byShortID: newIndex(func(entry *Entry) uint64 { return entry.ShortID }),
+		sponsors:  map[protocol.Address]sponsorship{},
 	}
-	p.finalNumber.Store(head.Number)
-	p.lowestLimit.Store(int64(config.MaxTransferCount))
-	p.SetBacklog(config.MaxTransferCount, 0)
+	p.SetConfig(config)
 	return p
 }
 

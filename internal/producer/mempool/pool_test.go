@@ -182,7 +182,7 @@ func TestSenderThatAnUncommittedParentFundsIsSelected(t *testing.T) {
 	requireError(t, c.submit(makeTransfer(1, 2, 0)), nil)
 	parent := c.clone()
 	parent.apply([]protocol.Transfer{makeTransfer(0, 1, 0)})
-	requireCount(t, "transfers on the parent", len(c.pool.Select(parent, 2, 100, nil)), 1)
+	requireCount(t, "transfers on the parent", len(c.pool.Select(parent, 2, 100)), 1)
 }
 
 func TestJunkLeavesRoomForOthersAndIsEvicted(t *testing.T) {

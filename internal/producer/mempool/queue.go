@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -52,15 +53,6 @@ func (r *run) appendTransfer(transfer *protocol.Transfer) (isCovered bool) {
 	isCovered = cost <= r.Balance && !r.isUncertain
 	r.Nonce, r.Balance, r.fee, r.length = r.Nonce+1, r.Balance-min(cost, r.Balance), min(r.fee, transfer.Fee), r.length+1
 	return isCovered
-}
-
-// appendListed appends those of the account's listed transfers that block number does not skip.
-func (r *run) appendListed(listed []*protocol.Transfer, number uint64) {
-	for _, transfer := range listed {
-		if transfer.Nonce == r.Nonce && transfer.Expiry >= number {
-			r.appendTransfer(transfer)
-		}
-	}
 }
 
 // pooledEntry is the mutable part of a pooled transfer.
@@ -156,10 +148,9 @@ func (q *senderQueue) hasNonce(nonce uint64) bool {
 	return entry != nil
 }
 
-// isOlderThan compares two final states of one account. While the nonce is unchanged, only sponsored fees lower
-// the balance. A queue misses those until the nonce changes, and Select reads the account again.
+// isOlderThan compares two final states of one account. Its balance falls only with a rise of its nonce or of its sponsored count.
 func (q *senderQueue) isOlderThan(account trie.Slot) bool {
-	return account.Nonce > q.account.Nonce || account.Nonce == q.account.Nonce && account.Balance > q.account.Balance
+	return cmp.Or(cmp.Compare(account.Nonce, q.account.Nonce), cmp.Compare(account.SponsoredCount, q.account.SponsoredCount), cmp.Compare(account.Balance, q.account.Balance)) > 0
 }
 
 // getRecipientCounter returns a count that is positive if an executable transfer pays address, and rarely otherwise.
@@ -240,6 +231,7 @@ func (p *Pool) extendRun(queue *senderQueue) {
 	for queue.canAppendEntry(r, r.length) {
 		entry := &queue.entries[r.length]
 		r.appendTransfer(&entry.Transfer)
+		r.fee = min(r.fee, p.getBacklogFee(&entry.Transfer))
 		summary.feeLevel = getFeeLevel(r.fee)
 		p.markExecutable(entry, summary.feeLevel)
 	}
@@ -256,6 +248,25 @@ func (p *Pool) extendRun(queue *senderQueue) {
 	if len(queue.entries) == 0 {
 		p.deleteQueue(queue)
 	}
+}
+
+// evictEntries removes entries, which are pending.
+func (p *Pool) evictEntries(entries []*Entry) {
+	isEvicted, senders := map[*Entry]bool{}, listSenders(entries)
+	for _, entry := range entries {
+		isEvicted[entry] = true
+	}
+	for _, sender := range slices.Compact(sortAddresses(senders)) {
+		queue := p.senders.findValue(sender)
+		queue.entries = slices.DeleteFunc(queue.entries, func(entry pooledEntry) bool {
+			if isEvicted[entry.Entry] {
+				p.releaseEntry(&entry)
+			}
+			return isEvicted[entry.Entry]
+		})
+		p.rebuildRun(queue)
+	}
+	p.evictedCount += uint64(len(isEvicted))
 }
 
 // rebuildRun is extendRun after the account has changed or entries have been removed.

@@ -23,26 +23,21 @@ type candidate struct {
 	isSelected bool
 }
 
-// Select returns up to limit transfers for the block with the given number, in which they follow listed. parent is
-// the state before that block, which need not be final. In the returned order, no transfer is skipped and each pays
+// Select returns up to limit transfers for the block with the given number. accounts is the state after that block's
+// listed transfers, from ExecuteListed, and need not be final. In the returned order, no transfer is skipped and each pays
 // its whole fee. The pool is unchanged, so a discarded block needs no rollback. Room that is left goes to the
 // transfers that the block's own credits fund.
 //
 // If not everything fits, a quarter of limit goes to the oldest transfers, which bounds every admitted transfer's
 // delay. The rest goes to the highest fees, and then by age, so that the backlog limit bounds the delay. Senders with
 // over a sixteenth of limit take turns of that size.
-func (p *Pool) Select(parent Accounts, number uint64, limit int, listed []protocol.Transfer) []*Entry {
+func (p *Pool) Select(accounts Accounts, number uint64, limit int) []*Entry {
 	if limit <= 0 {
 		return nil
 	}
-	listedBySender := map[protocol.Address][]*protocol.Transfer{}
-	for i := range listed {
-		sender := listed[i].Sender.Address()
-		listedBySender[sender] = append(listedBySender[sender], &listed[i])
-	}
 	ranges := p.copyQueues()
-	parallel.RunEach(len(ranges), 1, func(i int) { ranges[i].rankQueues(parent, number, listedBySender) })
-	p.truncateUnfundedQueues(ranges, parent, number, listed, listedBySender)
+	parallel.RunEach(len(ranges), 1, func(i int) { ranges[i].rankQueues(accounts, number) })
+	truncateUnfundedQueues(ranges, accounts)
 	count := 0
 	var dependents []*dependentQueue
 	for i := range ranges {
@@ -52,8 +47,7 @@ func (p *Pool) Select(parent Accounts, number uint64, limit int, listed []protoc
 		limitSelection(ranges, count, limit)
 	}
 	entries, uncovered := splitSelection(ranges, min(count, limit))
-	// A listed transfer's fee can empty its sponsor, whose own transfers would then fund nobody.
-	if count < limit && !slices.ContainsFunc(listed, func(transfer protocol.Transfer) bool { return transfer.Kind() == protocol.KindSponsored }) {
+	if count < limit {
 		entries = appendDependents(entries, dependents, number, limit-count)
 	}
 	// A transfer that no credit is certain to cover comes last, where it has every credit that the order of arrival would give it.
@@ -74,8 +68,10 @@ func (p *Pool) Select(parent Accounts, number uint64, limit int, listed []protoc
 type senderRange struct {
 	senders []protocol.Address
 	queues  [][]candidate
-	// rankQueues sets count, the sum of the queues' lengths, and dependents.
-	count      int
+	// rankQueues sets the other fields. count is the sum of the queues' lengths.
+	count int
+	// balances holds a lower bound of each sender's balance after its queue.
+	balances   []uint64
 	dependents []*dependentQueue
 	// uncoveredIndexes holds the indexes of the queues with a transfer that is not covered, as every sponsored one is.
 	uncoveredIndexes []int
@@ -127,8 +123,9 @@ func (p *Pool) copyRange(order []uint64) senderRange {
 }
 
 // rankQueues applies rankCandidates to each queue.
-func (r *senderRange) rankQueues(parent Accounts, number uint64, listedBySender map[protocol.Address][]*protocol.Transfer) {
-	accounts := parent.GetAccounts(r.senders)
+func (r *senderRange) rankQueues(state Accounts, number uint64) {
+	accounts := state.GetAccounts(r.senders)
+	r.balances = make([]uint64, len(r.senders))
 	for _, queue := range r.queues {
 		for i := range queue {
 			prefetch.Load(&queue[i].entry.Transfer.Amount)
@@ -137,7 +134,7 @@ func (r *senderRange) rankQueues(parent Accounts, number uint64, listedBySender 
 	}
 	for i := range r.queues {
 		var dependent *dependentQueue
-		if r.queues[i], dependent = rankCandidates(r.queues[i], accounts[i], number, listedBySender[r.senders[i]]); dependent != nil {
+		if r.queues[i], r.balances[i], dependent = rankCandidates(r.queues[i], accounts[i], number); dependent != nil {
 			r.dependents, r.uncoveredIndexes = append(r.dependents, dependent), append(r.uncoveredIndexes, i)
 		}
 		r.count += len(r.queues[i])
@@ -155,16 +152,15 @@ func visitCandidates(ranges []senderRange, visit func(*candidate)) {
 	}
 }
 
-// rankCandidates returns the part of one sender's queue that block number can execute after that sender's listed transfers,
+// rankCandidates returns the part of one sender's queue that block number can execute, a lower bound of the balance after it,
 // and the part that a credit could cover, or nil.
-func rankCandidates(queue []candidate, account trie.Slot, number uint64, listed []*protocol.Transfer) (_ []candidate, dependent *dependentQueue) {
+func rankCandidates(queue []candidate, account trie.Slot, number uint64) (_ []candidate, balance uint64, dependent *dependentQueue) {
 	r := newRun(account)
-	r.appendListed(listed, number)
 	for len(queue) > 0 && queue[0].entry.Transfer.Nonce < r.Nonce {
 		queue = queue[1:]
 	}
 	var sequence uint64
-	for r = newRun(r.Slot); r.length < len(queue); {
+	for r.length < len(queue) {
 		c := &queue[r.length]
 		if dependent == nil && c.entry.Transfer.Nonce == r.Nonce && !r.canCover(&c.entry.Transfer) {
 			dependent = &dependentQueue{account: newRun(r.Slot), candidates: queue[r.length:]}
@@ -176,7 +172,7 @@ func rankCandidates(queue []candidate, account trie.Slot, number uint64, listed 
 		sequence = max(sequence, c.sequence)
 		c.sequence, c.fee, c.rank, c.isSelected = sequence, r.fee, uint32(r.length), true
 	}
-	return queue[:r.length], dependent
+	return queue[:r.length], r.Balance, dependent
 }
 
 // limitSelection leaves limit of the count candidates selected.

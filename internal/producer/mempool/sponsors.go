@@ -22,6 +22,22 @@ func getSponsorAddress(transfer *protocol.Transfer) (_ protocol.Address, isSpons
 	return protocol.Address{}, false
 }
 
+// appendSponsors appends the address of each transfer's sponsor, without consecutive repetitions.
+func appendSponsors(addresses []protocol.Address, transfers []protocol.Transfer) []protocol.Address {
+	var previous protocol.PublicKey
+	for i, isFirst := 0, true; i < len(transfers); i++ {
+		if sponsor, isSponsored := transfers[i].GetSponsor(); isSponsored && (isFirst || sponsor != previous) {
+			addresses, previous, isFirst = append(addresses, sponsor.Address()), sponsor, false
+		}
+	}
+	return addresses
+}
+
+func sortAddresses(addresses []protocol.Address) []protocol.Address {
+	slices.SortFunc(addresses, func(a, b protocol.Address) int { return bytes.Compare(a[:], b[:]) })
+	return addresses
+}
+
 // checkSponsor refuses a sponsored transfer unless the sponsor's balance, after its own executable transfers, covers
 // this fee and its other pending ones. A fee that nobody pays would buy priority for free.
 func (p *Pool) checkSponsor(transfer *protocol.Transfer) error {
@@ -62,76 +78,87 @@ func (p *Pool) releaseSponsoredFee(entry *Entry) {
 	}
 }
 
-// evictUnfundedSponsorships evicts transfers until each sponsor's balance covers its pending fees again.
+// evictUnfundedSponsorships applies evictExcessFees to every sponsor.
 func (p *Pool) evictUnfundedSponsorships() {
 	p.mutex.RLock()
 	addresses := slices.Collect(maps.Keys(p.sponsors))
 	p.mutex.RUnlock()
-	slices.SortFunc(addresses, func(a, b protocol.Address) int { return bytes.Compare(a[:], b[:]) })
-	for chunk := range slices.Chunk(addresses, chunkSize) {
+	for chunk := range slices.Chunk(sortAddresses(addresses), chunkSize) {
 		p.mutex.Lock()
-		for i, account := range p.accounts.GetAccounts(chunk) {
-			if p.sponsors[chunk[i]].feeSum > account.Balance {
-				p.evictExcessFees(chunk[i], account.Balance)
-			}
-		}
+		p.evictExcessFees(chunk)
 		p.unlock()
 	}
 }
 
-// evictExcessFees evicts the transfers of sponsor, highest fee and nonce first, until balance covers the rest.
-func (p *Pool) evictExcessFees(sponsor protocol.Address, balance uint64) {
-	entries := slices.SortedFunc(maps.Keys(p.sponsors[sponsor].entries), func(a, b *Entry) int {
-		return cmp.Or(cmp.Compare(b.Transfer.Fee, a.Transfer.Fee), cmp.Compare(b.Transfer.Nonce, a.Transfer.Nonce), bytes.Compare(a.ID[:], b.ID[:]))
-	})
-	// Accounts may be ahead of Finalize, so balance may have paid for some of entries already.
-	for i, account := range p.accounts.GetAccounts(listSenders(entries)) {
-		p.updateAccount(p.senders.findValue(entries[i].Sender), account)
+// listAffectedSponsors returns the accounts with pending sponsored fees that are the sender or the sponsor of one of entries.
+func (p *Pool) listAffectedSponsors(entries []*Entry) (addresses []protocol.Address) {
+	if len(p.sponsors) == 0 {
+		return nil
 	}
-	evicted, senders, feeSum := map[*Entry]bool{}, []protocol.Address{}, p.sponsors[sponsor].feeSum
 	for _, entry := range entries {
-		if _, isPending := p.sponsors[sponsor].entries[entry]; isPending && feeSum > balance {
-			evicted[entry], senders, feeSum = true, append(senders, entry.Sender), feeSum-entry.Transfer.Fee
+		if _, isSponsor := p.sponsors[entry.Sender]; isSponsor {
+			addresses = append(addresses, entry.Sender)
+		}
+		if sponsor, isSponsored := getSponsorAddress(&entry.Transfer); isSponsored {
+			addresses = append(addresses, sponsor)
 		}
 	}
-	slices.SortFunc(senders, func(a, b protocol.Address) int { return bytes.Compare(a[:], b[:]) })
-	for _, sender := range slices.Compact(senders) {
-		queue := p.senders.findValue(sender)
-		queue.entries = slices.DeleteFunc(queue.entries, func(entry pooledEntry) bool {
-			if evicted[entry.Entry] {
-				p.releaseEntry(&entry)
-			}
-			return evicted[entry.Entry]
-		})
-		p.rebuildRun(queue)
-	}
-	p.evictedCount += uint64(len(evicted))
+	return slices.Compact(sortAddresses(addresses))
 }
 
-// truncateUnfundedQueues ends each ranked queue before its first transfer whose sponsor is not certain to pay the fee.
-func (p *Pool) truncateUnfundedQueues(ranges []senderRange, parent Accounts, number uint64, listed []protocol.Transfer, listedBySender map[protocol.Address][]*protocol.Transfer) {
-	listedFees, budgets := map[protocol.Address][]uint64{}, map[protocol.Address]uint64{}
-	for i := range listed {
-		if sponsor, isSponsored := getSponsorAddress(&listed[i]); isSponsored {
-			listedFees[sponsor] = append(listedFees[sponsor], listed[i].Fee)
+// evictExcessFees evicts the transfers of each of sponsors, highest fee and nonce first, until the sponsor's balance
+// after its own executable transfers covers the rest. Select gives a sponsor the same budget.
+func (p *Pool) evictExcessFees(sponsors []protocol.Address) {
+	if len(sponsors) == 0 {
+		return
+	}
+	for i, account := range p.accounts.GetAccounts(sponsors) {
+		sponsor := sponsors[i]
+		p.updateAccount(p.senders.findValue(sponsor), account)
+		budget := p.senders.findValue(sponsor).getUsage(account).Balance
+		if p.sponsors[sponsor].feeSum <= budget {
+			continue
 		}
+		entries := slices.SortedFunc(maps.Keys(p.sponsors[sponsor].entries), func(a, b *Entry) int {
+			return cmp.Or(cmp.Compare(b.Transfer.Fee, a.Transfer.Fee), cmp.Compare(b.Transfer.Nonce, a.Transfer.Nonce), bytes.Compare(a.ID[:], b.ID[:]))
+		})
+		// Accounts may be ahead of Finalize, so the sponsor may have paid for some of entries already.
+		for j, sender := range p.accounts.GetAccounts(listSenders(entries)) {
+			p.updateAccount(p.senders.findValue(entries[j].Sender), sender)
+		}
+		var evicted []*Entry
+		pending := p.sponsors[sponsor]
+		for _, entry := range entries {
+			if _, isPending := pending.entries[entry]; isPending && pending.feeSum > budget {
+				evicted, pending.feeSum = append(evicted, entry), pending.feeSum-entry.Transfer.Fee
+			}
+		}
+		p.evictEntries(evicted)
+	}
+}
+
+// sponsorBudget holds what a sponsor can pay in one block.
+type sponsorBudget struct {
+	// balance is a lower bound after the sponsor's own ranked transfers, and feeSum is the part that the block's fees take.
+	balance, feeSum uint64
+}
+
+// truncateUnfundedQueues ends each ranked queue before its first transfer whose sponsor is not certain to pay the fee,
+// and withholds the other fees from the sponsors' dependent transfers. accounts is the argument of rankQueues.
+func truncateUnfundedQueues(ranges []senderRange, accounts Accounts) {
+	budgets := computeSponsorBudgets(ranges, accounts)
+	if len(budgets) == 0 {
+		return
 	}
 	deductFee := func(transfer *protocol.Transfer) (isFunded bool) {
 		sponsor, isSponsored := getSponsorAddress(transfer)
 		if !isSponsored {
 			return true
 		}
-		budget, isKnown := budgets[sponsor]
-		if !isKnown {
-			budget = p.computeRemainingBalance(sponsor, parent, number, listedBySender[sponsor])
-			for _, fee := range listedFees[sponsor] {
-				budget -= min(budget, fee)
-			}
+		budget := budgets[sponsor]
+		if isFunded = transfer.Fee <= budget.balance-budget.feeSum; isFunded {
+			budget.feeSum += transfer.Fee
 		}
-		if isFunded = transfer.Fee <= budget; isFunded {
-			budget -= transfer.Fee
-		}
-		budgets[sponsor] = budget
 		return isFunded
 	}
 	for i := range ranges {
@@ -143,18 +170,41 @@ func (p *Pool) truncateUnfundedQueues(ranges []senderRange, parent Accounts, num
 			}
 		}
 	}
+	for i := range ranges {
+		for _, dependent := range ranges[i].dependents {
+			// A dependent queue starts within the ranked one or at its end, so its balance is at least the budget's.
+			if budget := budgets[dependent.candidates[0].entry.Sender]; budget != nil {
+				dependent.account.Balance -= budget.feeSum
+			}
+		}
+	}
 }
 
-// computeRemainingBalance returns a lower bound of the balance of address after every transfer of its own that block
-// number can hold. listed holds its listed transfers.
-func (p *Pool) computeRemainingBalance(address protocol.Address, parent Accounts, number uint64, listed []*protocol.Transfer) uint64 {
-	r := newRun(parent.GetAccounts([]protocol.Address{address})[0])
-	r.appendListed(listed, number)
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	queue := p.senders.findValue(address)
-	for _, next := queue.findNonce(r.Nonce); next != nil; _, next = queue.findNonce(r.Nonce) {
-		r.appendTransfer(&next.Transfer)
+// computeSponsorBudgets returns the budget of each sponsor of a ranked transfer.
+func computeSponsorBudgets(ranges []senderRange, accounts Accounts) map[protocol.Address]*sponsorBudget {
+	var sponsors []protocol.Address
+	budgets := map[protocol.Address]*sponsorBudget{}
+	for i := range ranges {
+		for _, index := range ranges[i].uncoveredIndexes {
+			for _, c := range ranges[i].queues[index] {
+				if sponsor, isSponsored := getSponsorAddress(&c.entry.Transfer); isSponsored && budgets[sponsor] == nil {
+					sponsors, budgets[sponsor] = append(sponsors, sponsor), new(sponsorBudget)
+				}
+			}
+		}
 	}
-	return r.Balance
+	if len(sponsors) == 0 {
+		return nil
+	}
+	for i, account := range accounts.GetAccounts(sponsors) {
+		budgets[sponsors[i]].balance = account.Balance
+	}
+	for i := range ranges {
+		for index, sender := range ranges[i].senders {
+			if budget := budgets[sender]; budget != nil {
+				budget.balance = ranges[i].balances[index]
+			}
+		}
+	}
+	return budgets
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
-	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -107,7 +106,7 @@ func TestEverySelectedSponsoredTransferPaysItsWholeFee(t *testing.T) {
 			nonces[sender]++
 		}
 		transfers := slices.Clone(listed)
-		for _, entry := range pool.Select(accounts.NewView(nil), 1, 100, listed) {
+		for _, entry := range pool.Select(ExecuteListed(accounts.NewView(nil), network.Chain.GetEpoch(1), 1, listed), 1, 100) {
 			transfers = append(transfers, entry.Transfer)
 		}
 		block := network.BuildBlock(network.GenesisBlock, transfers...)
@@ -126,7 +125,7 @@ func TestEverySelectedSponsoredTransferPaysItsWholeFee(t *testing.T) {
 	}
 }
 
-func TestKnownBugSponsorThatDrainsItselfKeepsItsFeeLevelForABlock(t *testing.T) {
+func TestSponsorThatDrainsItselfLosesItsFeeLevelAtOnce(t *testing.T) {
 	const sponsor, fee = 9, 1 << 30
 	c, drain := newChain(NewConfig(100), 4), makeTransfer(sponsor, 0, 0)
 	c.setAccount(sponsor, fee, 0)
@@ -136,9 +135,7 @@ func TestKnownBugSponsorThatDrainsItselfKeepsItsFeeLevelForABlock(t *testing.T) 
 			t.Fatal(err)
 		}
 	}
-	var violation error
-	if len(c.selectNext(10)) == 1 && c.pool.executableCounts.countAhead(fee) > 0 {
-		violation = errors.New("a transfer that no block selects counts as backlog for lower fees")
+	if selectedCount, aheadCount := len(c.selectNext(10)), c.pool.executableCounts.countAhead(fee); selectedCount != 1 || aheadCount != 0 {
+		t.Errorf("%d transfers are selected and %d count as backlog for the sponsored fee, expected 1 and 0", selectedCount, aheadCount)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

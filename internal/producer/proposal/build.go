@@ -48,7 +48,7 @@ func (s *Candidates) Build(timestampMS uint64, named *protocol.Certificate, list
 	}
 	s.attemptBuild(&pendingProposal{
 		startTime: s.Loop.Now(), timestampMS: max(timestampMS, s.Parent.TimestampMS+1), named: named, lists: lists, limit: limit, nextEpochHash: nextEpochHash, isCurrent: isCurrent, onBuilt: onBuilt,
-	}, 0)
+	}, 0, nil)
 }
 
 // CountFullBlock returns the most transfers that a leader selects.
@@ -64,9 +64,10 @@ func computeSelectionLimit(parameters *protocol.Parameters, listedCount, failure
 	return [buildAttemptCount]int{freeCount * int(parameters.MaxPayloadSize/typicalPayloadSize) / capacity, freeCount, 0}[failureCount]
 }
 
-func (s *Candidates) attemptBuild(pending *pendingProposal, failureCount int) {
+// attemptBuild builds from a new selection, or from the valid transfers of rejected unless that is nil.
+func (s *Candidates) attemptBuild(pending *pendingProposal, failureCount int, rejected *BlockInput) {
 	s.Loop.Go(func() func() {
-		own := s.selectTransfers(pending, failureCount)
+		own := s.selectTransfers(pending, failureCount, rejected)
 		return func() {
 			if !pending.isCurrent() {
 				return
@@ -74,9 +75,13 @@ func (s *Candidates) attemptBuild(pending *pendingProposal, failureCount int) {
 			s.Loop.Go(func() func() {
 				block, err := s.buildBlock(pending, own.input)
 				return func() {
-					if err != nil {
+					switch {
+					case rejected == nil && (errors.Is(err, errSkipped) || errors.Is(err, errLowFee)):
+						s.Logger.Error("dropping the selected transfers that make the block invalid", "height", s.Height, "error", err)
+						s.attemptBuild(pending, failureCount, &own.input)
+					case err != nil:
 						s.handleBuildFailure(pending, failureCount+1, err)
-					} else if pending.isCurrent() {
+					case pending.isCurrent():
 						pending.onBuilt(s.sendOwnBlock(block, own.message, pending.startTime))
 					}
 				}
@@ -99,14 +104,22 @@ func (s *Candidates) handleBuildFailure(pending *pendingProposal, failureCount i
 	if !errors.Is(err, errOversized) {
 		s.Logger.Error("selected transfers do not make a valid block", "height", s.Height, "error", err)
 	}
-	s.attemptBuild(pending, failureCount)
+	s.attemptBuild(pending, failureCount, nil)
 }
 
 // selectTransfers runs outside the loop. Its result has only an input, and a message unless the body will have whole transfers.
-func (s *Candidates) selectTransfers(pending *pendingProposal, failureCount int) *selection {
+func (s *Candidates) selectTransfers(pending *pendingProposal, failureCount int, rejected *BlockInput) *selection {
 	listed := s.Chain.BuildListed(s.Parent, pending.lists)
-	limit := min(computeSelectionLimit(&s.Epoch.Parameters, len(listed), failureCount), pending.limit)
-	entries := s.Policy.SelectTransfers(s.Height, s.Parent, mempool.NewEntries(s.Chain.ID, listed), s.Pool.Select(s.getView(), s.GetNumber(), limit, listed))
+	var entries []*mempool.Entry
+	if rejected != nil {
+		valid, invalidIDs := splitRejectedTransfers(rejected)
+		s.Pool.Evict(invalidIDs)
+		entries = mempool.NewEntries(s.Chain.ID, valid)
+	} else {
+		limit := min(computeSelectionLimit(&s.Epoch.Parameters, len(listed), failureCount), pending.limit)
+		selected := s.Pool.Select(mempool.ExecuteListed(s.getView(), s.Epoch.Epoch, s.GetNumber(), listed), s.GetNumber(), limit)
+		entries = s.Policy.SelectTransfers(s.Height, s.Parent, mempool.NewEntries(s.Chain.ID, listed), selected)
+	}
 	transfers, ids := splitEntries(entries)
 	own := &selection{input: s.newBlockInput(transfers, ids, s.Policy.CutBuckets(s.Epoch.Epoch, transfers), listed)}
 	if own.input.IsOwn = true; len(entries) > 0 && !s.FullBodies {
@@ -117,6 +130,30 @@ func (s *Candidates) selectTransfers(pending *pendingProposal, failureCount int)
 		own.message.EndIndexes, _ = binary.Append(nil, binary.BigEndian, own.input.EndIndexes) // Encoding cannot fail.
 	}
 	return own
+}
+
+// splitRejectedTransfers returns the transfers of input without the unlisted ones that pay less than min_fee or are then
+// skipped, and the IDs of those. A skipped transfer changes nothing, so the rest keeps its results.
+func splitRejectedTransfers(input *BlockInput) (valid []protocol.Transfer, invalidIDs []protocol.Hash) {
+	block := input.Block
+	removeUnlisted := func(isInvalid func(index int) bool) {
+		var transfers []protocol.Transfer
+		var ids []protocol.Hash
+		for index, id := range block.IDs {
+			if index >= len(input.Listed) && isInvalid(index) {
+				invalidIDs = append(invalidIDs, id)
+			} else {
+				transfers, ids = append(transfers, block.Transfers[index]), append(ids, id)
+			}
+		}
+		block.Transfers, block.IDs, block.EndIndexes = transfers, ids, state.CutBuckets(len(transfers), len(block.EndIndexes))
+	}
+	removeUnlisted(func(index int) bool { return block.Transfers[index].Fee < block.Epoch.MinFee })
+	// The caller's execution reports the same error.
+	if execution, err := input.State.Execute(block); err == nil {
+		removeUnlisted(func(index int) bool { return execution.Results[index] == protocol.ResultSkipped })
+	}
+	return block.Transfers, invalidIDs
 }
 
 // newBlockInput is safe for concurrent use.

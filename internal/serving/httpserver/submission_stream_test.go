@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -71,10 +72,13 @@ func TestWaitReportsADroppedTransfer(t *testing.T) {
 	requireSuccess(f.StreamTransactions(t.Context(), transfers, time.Millisecond, client.SubmissionHandler{
 		OnAdmission: func([]*api.Error) {}, OnResults: func(list *api.TransactionList) error { streamed = list; return nil },
 	}))
-	for _, list := range []*api.TransactionList{streamed, requireValue(f.SubmitTransactions(t.Context(), transfers, time.Millisecond))} {
-		if result := list.Results[0]; result.Status != api.StatusRefused || result.Error.Cause != api.CauseDropped {
-			t.Errorf("result is %+v, expected a refusal with the cause dropped", result)
-		}
+	if result := streamed.Results[0]; result.Status != api.StatusRefused || result.Error.Cause != api.CauseDropped {
+		t.Errorf("result is %+v, expected a refusal with the cause dropped", result)
+	}
+	// Without a stream the status code states the refusal, because no result is pending.
+	_, err := f.SubmitTransactions(t.Context(), transfers, time.Millisecond)
+	if refusal, isRefusal := errors.AsType[*api.Error](err); !isRefusal || refusal.Code != api.CodeOverloaded || refusal.Cause != api.CauseDropped {
+		t.Errorf("error is %v, expected overloaded with the cause dropped", err)
 	}
 }
 

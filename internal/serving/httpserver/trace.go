@@ -68,7 +68,7 @@ type tracer struct {
 // that they do not displace the answers that an operator will ask about.
 func (t *tracer) traceResults(startTime time.Time, results ...api.TransactionResult) {
 	now, receiptCount := time.Now(), 0
-	isLate := now.Sub(startTime) > health.GetMaxLag(t.options.Chain)
+	isLate := now.Sub(startTime) > health.GetMaxLag(t.options.Chain, t.options.Records.GetLatestCertificate().Header.Number)
 	t.timely.mutex.Lock()
 	t.other.mutex.Lock()
 	for _, result := range results {

@@ -156,25 +156,35 @@ func (s *Server) submitTransactions(writer http.ResponseWriter, request *http.Re
 		return response{}, err
 	}
 	defer s.traces.traceResults(startTime, list.Results...)
-	if !needsResultList(list.Results, isStreamed || request.Header.Get(feed.GatewayHeader) != "") {
+	needsEachCode := isStreamed || request.Header.Get(feed.GatewayHeader) != ""
+	if !needsResultList(list.Results, needsEachCode) {
 		return response{}, list.Results[0].Error
 	}
 	if isStreamed {
 		s.streamResults(writer, request, timeout, list)
 		return response{}, nil
 	}
-	if slices.ContainsFunc(list.Results, func(result api.TransactionResult) bool { return result.Error != nil && result.Error.IsRetryable() }) {
-		writer.Header().Set("Retry-After", "1")
+	if hasRetryableRefusal(list.Results) {
 		// Accepted transfers may wait for the nonce of a refused one, which only the client's retry supplies.
 		timeout = 0
 	}
-	if s.waitForResults(request, timeout, s.computeLastNumber(request), list) {
-		return newJSONResponse(http.StatusOK, list.TransactionList)
-	}
-	if timeout > 0 {
+	if !s.waitForResults(request, timeout, s.computeLastNumber(request), list) && timeout > 0 {
 		s.refuseDropped(request, list)
 	}
-	return newJSONResponse(http.StatusAccepted, list.TransactionList)
+	if !needsResultList(list.Results, needsEachCode) {
+		return response{}, list.Results[0].Error
+	}
+	if hasRetryableRefusal(list.Results) {
+		writer.Header().Set("Retry-After", "1")
+	}
+	if slices.ContainsFunc(list.Results, func(result api.TransactionResult) bool { return result.Status == api.StatusPending }) {
+		return newJSONResponse(http.StatusAccepted, list.TransactionList)
+	}
+	return newJSONResponse(http.StatusOK, list.TransactionList)
+}
+
+func hasRetryableRefusal(results []api.TransactionResult) bool {
+	return slices.ContainsFunc(results, func(result api.TransactionResult) bool { return result.Error != nil && result.Error.IsRetryable() })
 }
 
 // refuseDropped refuses each pending result of list whose transfer a producer has dropped since its admission.

@@ -50,7 +50,7 @@ func (s *Server) computeLastNumber(request *http.Request) uint64 {
 // waitWithinBlocks is waitForSignal that also ends once block lastNumber is final. A client can then choose
 // a timeout that outlasts a stall, and still learn soon that blocks pass its transfer by.
 func (s *Server) waitWithinBlocks(request *http.Request, timeout time.Duration, lastNumber uint64, weight int64, signal <-chan struct{}) {
-	deadline, interval := time.Now().Add(timeout), s.options.Chain.GetLatestEpoch().BlockInterval()
+	deadline, interval := time.Now().Add(timeout), s.options.Chain.GetEpoch(s.getFinalNumber()+1).BlockInterval()
 	for number := s.getFinalNumber(); number < lastNumber && time.Now().Before(deadline); number = s.getFinalNumber() {
 		step := time.Duration(min(lastNumber-number, uint64(timeout/interval)+1)) * interval
 		if isSignalled, err := s.waitForSignal(request, min(step, time.Until(deadline)), weight, signal); isSignalled || err != nil || s.isAbandoned(request) {

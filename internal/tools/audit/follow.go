@@ -103,7 +103,7 @@ func newFollower(options *FollowOptions, findings *findingSet) *follower {
 	sources.verifier = client.NewVerifier(chain, func(certificate *protocol.Certificate) {
 		if certificate.Header.Number > finalNumber {
 			finalNumber = certificate.Header.Number
-			lateness.ObserveHead()
+			lateness.ObserveHead(finalNumber)
 		}
 	})
 	for _, url := range options.Endpoints {

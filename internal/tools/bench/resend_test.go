@@ -103,7 +103,7 @@ func countRequests(t *testing.T, refusalCount int64, finalityDelay time.Duration
 		t.Fatal(err)
 	}
 	var signed []signedTransfer
-	for chunk := range startSigning(t.Context(), network.Chain, traffic, nonceTable{}, 0, skewedTransferCount) {
+	for chunk := range startSigning(t.Context(), network.Chain, 0, traffic, nonceTable{}, 0, skewedTransferCount) {
 		signed = append(signed, chunk...)
 	}
 	transfers := make([]protocol.Transfer, len(signed))

@@ -80,6 +80,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	r.answerTimer, r.receiptTimer = client.NewHedgeTimers(r.Chain, 0)
 	r.recorder = &recorder{options: &r.Options, duration: traffic.duration}
 	r.verifier = client.NewVerifier(r.Chain, r.recorder.recordCertificate)
+	r.Chain = r.verifier.GetChain() // It has the parameters of the epochs after the genesis.
 
 	// No goroutine writes to the history or calls a hook after stopBackground.
 	backgroundContext, cancel := context.WithCancel(ctx)
@@ -161,7 +162,7 @@ func (r *runner) prepareRun(ctx context.Context, traffic *plan) (<-chan []signed
 		bufferedCount = min(bufferedCount, lookaheadCount)
 	}
 	r.printProgress("signing %d of %d transfers from %d senders", bufferedCount, traffic.transferCount, len(traffic.senders))
-	chunks := startSigning(ctx, r.Chain, traffic, nonces, r.MemoSize, bufferedCount)
+	chunks := startSigning(ctx, r.Chain, r.findMinFee(ctx), traffic, nonces, r.MemoSize, bufferedCount)
 	runtime.GC()
 	var delay time.Duration
 	if !r.StartTime.IsZero() {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -38,9 +39,22 @@ type signedTransfer struct {
 	hasSuccessor bool
 }
 
+// findMinFee returns the lowest fee that the next block and any announced epoch accept.
+func (r *runner) findMinFee(ctx context.Context) uint64 {
+	chain := r.Chain.GetSnapshot()
+	if chain.GetLatestEpoch().Record != nil {
+		// Without an answer, the epochs of the verified blocks decide.
+		_ = r.readFromProducers(ctx, 1, func(ctx context.Context, endpoint *client.Endpoint) (err error) {
+			chain, err = client.FetchEpochs(ctx, chain, endpoint)
+			return err
+		})
+	}
+	return chain.GetSafeMinFee(r.verifier.GetLatestCertificate().Header.Number + 1)
+}
+
 // startSigning signs the plan about bufferedCount transfers ahead of the reader of chunks, and returns once that many are
 // signed. chunks is in plan order, and is closed at the end of the plan or of ctx.
-func startSigning(ctx context.Context, chain *protocol.Chain, traffic *plan, nonces nonceTable, memoSize uint, bufferedCount int) <-chan []signedTransfer {
+func startSigning(ctx context.Context, chain *protocol.Chain, minFee uint64, traffic *plan, nonces nonceTable, memoSize uint, bufferedCount int) <-chan []signedTransfer {
 	next, stop := iter.Pull(traffic.transfers)
 	keys, memo := make([]keyCache, runtime.GOMAXPROCS(0)), strings.Repeat("m", int(memoSize))
 	signNext := func(count, workerCount int) []signedTransfer {
@@ -52,7 +66,7 @@ func startSigning(ctx context.Context, chain *protocol.Chain, traffic *plan, non
 		}
 		signed := make([]signedTransfer, len(planned))
 		parallel.RunWorkers(workerCount, len(planned), func(worker, index int) {
-			signed[index] = signTransfer(chain, &planned[index], nonces, memo, &keys[worker])
+			signed[index] = signTransfer(chain, max(minFee, chain.GetLatestEpoch().MinFee), &planned[index], nonces, memo, &keys[worker])
 			signed[index].hasSuccessor = planned[index].sequence+1 < traffic.countTransfers(planned[index].sender)
 		})
 		return signed
@@ -79,11 +93,11 @@ func startSigning(ctx context.Context, chain *protocol.Chain, traffic *plan, non
 	return chunks
 }
 
-func signTransfer(chain *protocol.Chain, planned *plannedTransfer, nonces nonceTable, memo string, keys *keyCache) signedTransfer {
+func signTransfer(chain *protocol.Chain, fee uint64, planned *plannedTransfer, nonces nonceTable, memo string, keys *keyCache) signedTransfer {
 	recipient, key := keys.getKey(planned.recipient).PublicKey().Address(), keys.getKey(planned.sender)
 	// The transfers never expire, because they are signed before the start time is known.
 	transfer := protocol.Transfer{
-		Recipient: recipient, Amount: planned.amount, Fee: chain.GetLatestEpoch().MinFee, Nonce: nonces[key.PublicKey()] + planned.sequence, Expiry: math.MaxUint64, Memo: memo,
+		Recipient: recipient, Amount: planned.amount, Fee: fee, Nonce: nonces[key.PublicKey()] + planned.sequence, Expiry: math.MaxUint64, Memo: memo,
 	}
 	id := transfer.Sign(chain.ID, key)
 	return signedTransfer{
