@@ -31,10 +31,22 @@ type limitCopies struct {
 // getLimitEpoch returns limitCopies.epoch, after it has applied a change of the members.
 func (g *Guard) getLimitEpoch() *membership.Epoch {
 	if epoch := g.GetCurrentEpoch().Base; epoch != g.limitCopies.epoch {
-		g.Signer.SetLimitPool(epoch.Epoch, epoch.PoolNumber)
+		g.Signer.SetLimitPool(epoch.Epoch, epoch.PoolNumber, g.findPool)
 		g.resetLimitCopies(epoch)
 	}
 	return g.limitCopies.epoch
+}
+
+// findPool returns an epoch with poolNumber whose hosts are known, or nil.
+func (g *Guard) findPool(poolNumber uint64) *protocol.Epoch {
+	for _, listed := range g.Chain.ListEpochs()[g.Chain.GetEpoch(poolNumber).Index:] {
+		if epoch := g.Directory.GetEpoch(listed.FirstNumber); epoch.PoolNumber != poolNumber {
+			break
+		} else if epoch.HasKnownHosts() {
+			return epoch.Epoch
+		}
+	}
+	return nil
 }
 
 func (g *Guard) resetLimitCopies(epoch *membership.Epoch) {
@@ -107,10 +119,7 @@ func (g *Guard) storeLimits(sender wire.Peer, limits []wire.HostLimit, done func
 		g.Verify(sender, key, func() error { return g.Signer.VerifyLimit(epoch.Epoch, host, limit) }, func() {
 			switch {
 			case epoch.HostPeers[host] == g.Self:
-				if g.Signer.IsLowerLastNumber(limit.LastNumber) {
-					g.resetLimitCopies(g.getLimitEpoch())
-					g.Signer.RestoreLastNumber(limit.LastNumber)
-				}
+				g.restoreLastNumber(limit.LastNumber)
 			case g.getLimitEpoch() != epoch || !g.Signer.IsLowerLimit(host, limit):
 			default:
 				g.Signer.StorePeerLimit(host, limit)
@@ -119,6 +128,26 @@ func (g *Guard) storeLimits(sender wire.Peer, limits []wire.HostLimit, done func
 		})
 	}
 	finishStep()
+}
+
+// storeEarlierLimit is storeLimits for this host's own limit, if that is from an earlier pool. limit may be nil.
+func (g *Guard) storeEarlierLimit(sender wire.Peer, limit *wire.SigningLimit, done func()) {
+	if limit == nil || limit.PoolNumber >= g.getLimitEpoch().PoolNumber || !g.Signer.IsLowerLastNumber(limit.LastNumber) {
+		done()
+		return
+	}
+	key := sha256.Sum256(fmt.Appendf(nil, "own limit %d %d %x", limit.PoolNumber, limit.LastNumber, limit.Signature[:]))
+	g.Verify(sender, key, g.Signer.NewOwnLimitCheck(limit), func() {
+		g.restoreLastNumber(limit.LastNumber)
+		done()
+	})
+}
+
+func (g *Guard) restoreLastNumber(lastNumber uint64) {
+	if g.Signer.IsLowerLastNumber(lastNumber) {
+		g.resetLimitCopies(g.getLimitEpoch())
+		g.Signer.RestoreLastNumber(lastNumber)
+	}
 }
 
 // selectPeerLimits returns the copies that one answer to receiver holds, and whether it omits any that are not in known.

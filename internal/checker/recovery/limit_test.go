@@ -1,18 +1,13 @@
 package recovery_test
 
 import (
-	"log/slog"
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/checker/recovery"
-	"github.com/sitarapay/bucketchain/internal/checker/signer"
-	"github.com/sitarapay/bucketchain/internal/consensus/environment"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
-	"github.com/sitarapay/bucketchain/internal/testing/positions"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -32,15 +27,7 @@ func (f *limitFixture) Send(message wire.Message, peers ...wire.Peer) {
 }
 
 func (f *limitFixture) newGuard(t *testing.T, host int) *recovery.Guard {
-	chain := f.testChain.Chain
-	e := environment.New(f.scheduler.NewLoop(), environment.Options{
-		Chain: chain, Self: positions.GetHostPeer(chain, host), Network: f, Logger: slog.New(slog.DiscardHandler), Random: rand.New(rand.NewPCG(1, 1)),
-	})
-	keys, err := signer.Open(signer.Options{Chain: chain, Keyring: signer.Keyring{NodeKey: chain.GetGenesisEpoch().Hosts[host].NodeKey, Keys: f.testChain.HostKeys[host]}, Loop: e.Loop, FileSystem: storage.NewMemoryFileSystem(), Logger: e.Logger})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return recovery.NewGuard(recovery.Options{Environment: e, Signer: keys, Finality: f, Headers: f, Lists: f})
+	return f.startGuard(t, f.testChain.Chain, host, storage.NewMemoryFileSystem())
 }
 
 func TestWipedHostRestoresMoreLimitsThanOneAnswerHolds(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/consensus/survey"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/eventloop"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -115,11 +116,15 @@ func (g *Guard) answerQuery(sender wire.Peer, query *wire.RecoveryQuery) {
 	answer := g.buildClaims()
 	answer.Nonce = query.Nonce
 	answer.Final, answer.Void = survey.GetCertificatesAbove(g.Finality, query.DecidedHeight)
+	host := -1
 	if g.getLimitEpoch().IsHost(sender) {
-		answer.SenderLimit, answer.ReceiverLimit = g.Signer.GetLimit(), g.Signer.GetPeerLimit(g.getLimitEpoch().GetHostIndex(sender))
+		answer.SenderLimit, host = g.Signer.GetLimit(), g.getLimitEpoch().GetHostIndex(sender)
 		if len(query.KnownLimits) > 0 && g.Signer.HasLimits() {
 			answer.PeerLimits, answer.HasLimits = g.selectPeerLimits(sender, query.KnownLimits)
 		}
+	}
+	if int(sender) < g.Directory.CountMembers() {
+		answer.ReceiverLimit = g.Signer.FindLowestLimit(g.Directory.GetMember(sender).Key, host)
 	}
 	if query.SenderLimit == nil {
 		g.SendAnswer(answer, sender)
@@ -161,7 +166,9 @@ func (g *Guard) HandleAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {
 	if answer.Nonce == g.nonce && !g.Signer.HasRecord() {
 		limits = append(limits, answer.PeerLimits...)
 	}
-	g.storeLimits(sender, limits, func() { g.storeAnswer(sender, answer) })
+	finishStep := eventloop.NewJoin(2, func() { g.storeAnswer(sender, answer) })
+	g.storeLimits(sender, limits, finishStep)
+	g.storeEarlierLimit(sender, answer.ReceiverLimit, finishStep)
 }
 
 func (g *Guard) storeAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {

@@ -43,6 +43,9 @@ type record struct {
 	CopiedPoolNumber uint64 `json:"copied_pool_number,omitzero"`
 	// PeerLimits holds the lowest limit that each other host has sent, by host index. A later pool's replaces an earlier one's.
 	PeerLimits map[int]wire.SigningLimit `json:"peer_limits,omitempty"`
+	// RetiredLimits holds, by node key, the lowest limit of each host whose checkers have changed since it signed.
+	// Only that host can still verify it.
+	RetiredLimits map[protocol.PublicKey]wire.SigningLimit `json:"retired_limits,omitempty"`
 	// IsForced reports that ForceCreateRecord made this record and that it has no vote, so it does not bound earlier votes.
 	IsForced bool `json:"is_forced,omitzero"`
 	// IsPartial reports that the host has lost its record, and that this one has only what it has signed since. It counts as lost.
@@ -95,6 +98,9 @@ func (l *requiredList) getFirstAnchor() uint64 { return max(l.getSlot(), l.First
 
 // getVersion returns the lowest version of the JSON form that can hold r. The log and exports share that form.
 func (r *record) getVersion() int {
+	if len(r.RetiredLimits) > 0 {
+		return 4
+	}
 	if r.IsMigrated {
 		return 3
 	}
@@ -192,6 +198,14 @@ func (r *record) merge(other *record) {
 		}
 		if r.isLowerPeerLimit(host, &limit) {
 			r.PeerLimits[host] = limit
+		}
+	}
+	for nodeKey, limit := range other.RetiredLimits {
+		if r.RetiredLimits == nil {
+			r.RetiredLimits = map[protocol.PublicKey]wire.SigningLimit{}
+		}
+		if stored, isStored := r.RetiredLimits[nodeKey]; !isStored || limit.LastNumber < stored.LastNumber {
+			r.RetiredLimits[nodeKey] = limit
 		}
 	}
 	r.VotedNumber = max(r.VotedNumber, other.VotedNumber)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"maps"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -69,13 +68,6 @@ func (s *Signer) RestoreLastNumber(lastNumber uint64) {
 	}
 }
 
-// SetLimitPool selects the pool that holds the copies of limits, and by whose indexes they name hosts. The copies of an
-// earlier pool no longer count, so each host sends its limit again.
-func (s *Signer) SetLimitPool(epoch *protocol.Epoch, poolNumber uint64) {
-	s.limitEpoch, s.limitPoolNumber, s.limit = epoch, poolNumber, nil
-	maps.DeleteFunc(s.record.PeerLimits, func(_ int, limit wire.SigningLimit) bool { return limit.PoolNumber < poolNumber })
-}
-
 // GetLimit returns the host's signed last number, or nil without a stop statement or outside the pool.
 func (s *Signer) GetLimit() *wire.SigningLimit {
 	if lastNumber := s.record.LastNumber; lastNumber != nil && (s.limit == nil || s.limit.LastNumber != *lastNumber) {
@@ -96,7 +88,9 @@ func (s *Signer) buildLimitMessage(lastNumber uint64) []byte {
 }
 
 // HasLimits reports whether the record has the last number of this host or of any other.
-func (s *Signer) HasLimits() bool { return s.record.LastNumber != nil || len(s.record.PeerLimits) > 0 }
+func (s *Signer) HasLimits() bool {
+	return s.record.LastNumber != nil || len(s.record.PeerLimits)+len(s.record.RetiredLimits) > 0
+}
 
 // NeedsLimitCopies reports whether the host has a last number that no pool quorum is known to store.
 func (s *Signer) NeedsLimitCopies() bool {

@@ -61,7 +61,7 @@ type SigningLimit struct {
 	_          struct{}           `cbor:",toarray"`
 	LastNumber uint64             `json:"last_number"`
 	Signature  protocol.Signature `json:"signature"`
-	// PoolNumber names the pool of the signer's index and keys. Other pools ignore the limit.
+	// PoolNumber names the pool of the signer's index and keys. In other pools, only the signer accepts the limit.
 	PoolNumber uint64 `json:"pool_number,omitzero"`
 }
 

@@ -64,7 +64,7 @@ func (f *successionFlags) verifySuccession(file *protocol.Genesis, genesisDirect
 	if names := succession.ListKeyReusers(predecessor, chain.GetLatestEpoch(), file); len(names) > 0 {
 		f.output.PrintProgress("warning: whoever has a copy of the predecessor's keys can sign on this chain as %s; generate new keys unless those are known to be safe", strings.Join(names, ", "))
 	}
-	switch err := evidence.CheckLastBlock(start); {
+	switch err := evidence.CheckSuccessor(start); {
 	case !errors.Is(err, succession.ErrUnproven):
 		return err
 	case f.acceptsRisk:

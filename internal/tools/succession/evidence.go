@@ -72,6 +72,17 @@ func (e *Evidence) CheckLastBlock(start protocol.Predecessor) error {
 	return err
 }
 
+// CheckSuccessor is CheckLastBlock for a successor that starts from start. Before version 3, the same statements also
+// serve a migration, after which the chain continues under its ID.
+func (e *Evidence) CheckSuccessor(start protocol.Predecessor) error {
+	err := e.CheckLastBlock(start)
+	if version := e.Chain.GetLatestEpoch().GetVersion(); err == nil && version < protocol.Version3 {
+		return fmt.Errorf("%w: the predecessor's genesis file has protocol version %d, whose stop statements also allow a migration and its later blocks; "+
+			"if the chain has migrated, pass the migrated genesis file as --predecessor", ErrUnproven, version)
+	}
+	return err
+}
+
 // findInvalidBlocks returns the hashes of the invalid final children of start, and of the headers that are known to descend from them.
 func (e *Evidence) findInvalidBlocks(start protocol.Predecessor) map[protocol.Hash]bool {
 	isInvalid := map[protocol.Hash]bool{}

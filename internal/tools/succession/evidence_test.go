@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -36,6 +37,21 @@ func TestOnlyAQuorumThatEndsAtTheBlockProvesItLast(t *testing.T) {
 		evidence.HasOwnAlarm = true
 		if err, expected := evidence.CheckLastBlock(predecessor), cmp.Or(test.expected, ErrUnproven); !errors.Is(err, expected) {
 			t.Errorf("%s, with an alarm: got %v, expected %v", name, err, expected)
+		}
+	}
+}
+
+func TestOnlyStatementsOfVersion3ProveASuccessor(t *testing.T) {
+	for epochDuration, expected := range map[time.Duration]error{0: ErrUnproven, time.Hour: nil} {
+		options := testchain.NewOptions()
+		options.EpochDuration = epochDuration
+		chain, start := testchain.New(options).Chain, &protocol.Header{Number: 5}
+		evidence := Evidence{Chain: chain}
+		for index := range chain.GetLatestEpoch().Hosts {
+			evidence.Statements = append(evidence.Statements, &VerifiedStatement{Host: &chain.GetLatestEpoch().Hosts[index], LastNumber: 5, Final: start})
+		}
+		if err := evidence.CheckSuccessor(protocol.Predecessor{Number: 5, HeaderHash: start.Hash()}); !errors.Is(err, expected) {
+			t.Errorf("version %d: got %v, expected %v", chain.GetLatestEpoch().GetVersion(), err, expected)
 		}
 	}
 }
