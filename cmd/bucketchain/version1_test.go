@@ -116,10 +116,12 @@ func TestNoNewChainHasVersion1(t *testing.T) {
 	requireSuccess(t, os.Link("h/h.identity.json", "p/h.identity.json"))
 	for _, command := range []string{
 		"dkg deal --keys p/keys.json --public p", "dkg finish --keys p/keys.json --public p",
-		"genesis successor --name next --test-network --public p --dir next --predecessor network/genesis.json --state expected/export --stop-statements expected/statements",
 	} {
 		runBinary(t, strings.Fields(command)...)
 	}
+	assemble := strings.Fields("genesis successor --name next --test-network --public p --dir next --predecessor network/genesis.json --state expected/export --stop-statements expected/statements")
+	requireRefusal(t, "also allow a migration", assemble...)
+	runBinary(t, append(assemble, "--accept-revert-risk")...)
 	_, successor, err := genesis.Load("next/genesis.json")
 	if requireSuccess(t, err); successor.GetVersion() != protocol.Version3 || successor.GetDepth() != 1 {
 		t.Errorf("the successor has version %d and depth %d, expected 3 and 1", successor.GetVersion(), successor.GetDepth())
