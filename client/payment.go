@@ -102,6 +102,8 @@ type PaymentRequest struct {
 	Deposit *protocol.Deposit
 	// prepared is the only transfer that a request of SubmitPayment may send.
 	prepared *protocol.Transfer
+	// minNonce is the least nonce that BuildPayment gives the transfer.
+	minNonce uint64
 }
 
 // buildTransfer returns the fields of the transfer that the request fixes, with its kind.

@@ -2,15 +2,11 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"unicode/utf8"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
-
-const preparedPaymentFormat = "bucketchain-payment/1"
 
 // defaultPreparedExpiryMS leaves time to carry a payment to its key and back.
 const defaultPreparedExpiryMS = 12 * 60 * 60 * 1000
@@ -20,6 +16,8 @@ var (
 	ErrOutdatedPayment = errors.New("the prepared payment is outdated")
 	// ErrEarlierPaymentMissing reports a PreparedPayment whose BuildOptions.After has not been submitted.
 	ErrEarlierPaymentMissing = errors.New("an earlier prepared payment has not been submitted")
+	// ErrAlreadyPrepared reports an order that BuildPayment has given another nonce, at which its transfer can still execute.
+	ErrAlreadyPrepared = errors.New("the order is prepared with another nonce")
 	// ErrMissingSponsor reports a sponsored PreparedPayment without SubmitOptions.Sponsor.
 	ErrMissingSponsor = errors.New("the payment needs its sponsor")
 
@@ -64,51 +62,6 @@ func (p *PreparedPayment) checkKey() error {
 	return nil
 }
 
-// preparedPaymentRecord repeats no field of the transfer, which a reader might trust in its place.
-type preparedPaymentRecord struct {
-	Format         string        `json:"format"`
-	ChainID        protocol.Hash `json:"chain_id"`
-	IdempotencyKey string        `json:"idempotency_key"`
-	// ID is the checksum of ChainID and Transfer.
-	ID               protocol.Hash `json:"id"`
-	Transfer         []byte        `json:"transfer"`
-	RequestSignature []byte        `json:"request_signature,omitempty"`
-}
-
-// MarshalJSON implements json.Marshaler.
-func (p PreparedPayment) MarshalJSON() ([]byte, error) {
-	if !utf8.ValidString(p.IdempotencyKey) {
-		return nil, fmt.Errorf("the idempotency key %q is not UTF-8", p.IdempotencyKey)
-	}
-	record := preparedPaymentRecord{preparedPaymentFormat, p.ChainID, p.IdempotencyKey, p.Transfer.ComputeID(p.ChainID), protocol.Encode(&p.Transfer), nil}
-	if p.requestSignature != (protocol.Ed25519Signature{}) {
-		record.RequestSignature = p.requestSignature[:]
-	}
-	return json.Marshal(record)
-}
-
-// UnmarshalJSON implements json.Unmarshaler. It refuses a damaged or edited payment.
-func (p *PreparedPayment) UnmarshalJSON(data []byte) error {
-	var record preparedPaymentRecord
-	if err := json.Unmarshal(data, &record); record.Format != preparedPaymentFormat && err == nil {
-		return fmt.Errorf("the format is %.64q, expected %q", record.Format, preparedPaymentFormat)
-	} else if err != nil {
-		return err
-	}
-	*p = PreparedPayment{ChainID: record.ChainID, IdempotencyKey: record.IdempotencyKey}
-	copy(p.requestSignature[:], record.RequestSignature)
-	if err := protocol.Decode(record.Transfer, &p.Transfer); err != nil {
-		return fmt.Errorf("the transfer is damaged: %w", err)
-	}
-	if id := p.Transfer.ComputeID(p.ChainID); id != record.ID {
-		return fmt.Errorf("the payment is damaged or edited: its transfer has the ID %s, expected %s", id, record.ID)
-	}
-	if p.IsSigned() && !p.Transfer.Sender.Verify(p.Transfer.BuildSenderMessage(p.ChainID), p.Transfer.Signature) {
-		return fmt.Errorf("the payment is damaged or edited: %w", ErrBadSignature)
-	}
-	return p.checkKey()
-}
-
 // functionSigner is the Signer of a sender whose key is offline.
 type functionSigner struct {
 	publicKey protocol.PublicKey
@@ -131,7 +84,8 @@ type BuildOptions struct {
 }
 
 // BuildPayment makes every check of Sender.Send for the account of publicKey, and returns the transfer that Send would sign.
-// It stores no payment. If the idempotency key has one that is not to be retried, it returns only that, as existing.
+// It stores no payment, but the transfer's nonce: while that transfer can execute, the store signs the idempotency key at no other.
+// If the idempotency key has one that is not to be retried, it returns only that, as existing.
 // The default expiry spans 12 hours.
 func (c *Client) BuildPayment(ctx context.Context, publicKey protocol.PublicKey, request PaymentRequest, options BuildOptions) (prepared *PreparedPayment, existing *Payment, _ error) {
 	built := &PreparedPayment{ChainID: c.chain.ID, IdempotencyKey: request.IdempotencyKey}
@@ -140,6 +94,9 @@ func (c *Client) BuildPayment(ctx context.Context, publicKey protocol.PublicKey,
 	}
 	if request.ExpiryBlocks == 0 {
 		request.ExpiryBlocks = defaultPreparedExpiryMS / uint64(c.chain.GetLatestEpoch().BlockIntervalMS)
+	}
+	if options.After != nil {
+		request.minNonce = options.After.Transfer.Nonce + 1
 	}
 	sender, err := c.OpenSenderWithSigner(ctx, functionSigner{publicKey, func(signing SigningRequest) (protocol.Ed25519Signature, error) {
 		if candidate := (PreparedPayment{IdempotencyKey: request.IdempotencyKey, Transfer: signing.Transfer}); candidate.checkKey() != nil {
@@ -151,14 +108,16 @@ func (c *Client) BuildPayment(ctx context.Context, publicKey protocol.PublicKey,
 	if err != nil {
 		return nil, nil, err
 	}
+	defer sender.Close()
 	payment, err := sender.Start(ctx, request)
-	if sender.Close(); err == nil {
+	if err == nil {
 		return nil, &payment, nil
 	} else if !errors.Is(err, errBuilt) {
 		return nil, nil, err
 	}
-	if options.After != nil {
-		built.Transfer.Nonce = max(built.Transfer.Nonce, options.After.Transfer.Nonce+1)
+	built.Transfer.Nonce = max(built.Transfer.Nonce, request.minNonce)
+	if err := sender.preparedNonces.saveTransfer(built); err != nil {
+		return nil, nil, err
 	}
 	return built, nil, nil
 }
@@ -173,6 +132,7 @@ type SubmitOptions struct {
 
 // SubmitPayment is Sender.Send for a signed payment. It returns the payment that the idempotency key already has, unless
 // that is another transfer whose state IsDead. Otherwise it sends the transfer only if that has the account's next nonce.
+// If that nonce is used and no endpoint proves by which transfer, the error is ErrUnresolved.
 func (c *Client) SubmitPayment(ctx context.Context, prepared *PreparedPayment, options SubmitOptions) (Payment, error) {
 	transfer := prepared.Transfer
 	switch err := prepared.checkKey(); {
@@ -209,19 +169,4 @@ func (c *Client) SubmitPayment(ctx context.Context, prepared *PreparedPayment, o
 		request.Deposit = &deposit
 	}
 	return sender.Send(ctx, request)
-}
-
-// checkPreparedTransfer applies the rule of every payment: all lower nonces are final and have not paid the order.
-// transfer is nil for a request that was not prepared.
-func checkPreparedTransfer(transfer *protocol.Transfer, nextNonce, latestNumber uint64) error {
-	switch {
-	case transfer == nil:
-	case transfer.Nonce < nextNonce:
-		return fmt.Errorf("%w: another payment has used its nonce %d", ErrOutdatedPayment, transfer.Nonce)
-	case transfer.Expiry <= latestNumber:
-		return fmt.Errorf("%w: it expired at block %d, and the latest is %d", ErrOutdatedPayment, transfer.Expiry, latestNumber)
-	case transfer.Nonce > nextNonce:
-		return fmt.Errorf("%w: this one has nonce %d, and the account's next is %d", ErrEarlierPaymentMissing, transfer.Nonce, nextNonce)
-	}
-	return nil
 }

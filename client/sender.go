@@ -62,17 +62,18 @@ type Sender struct {
 	freeNonce uint64
 
 	// A payment passes scheduler, signing and commits, in this order, and resolver if it is late.
-	payments     paymentIndex
-	version1     version1Store
-	reader       accountReader
-	history      historyScanner
-	budget       budget
-	reservations reservationSet
-	confirmation nonceConfirmation
-	scheduler    scheduler
-	signing      signingQueue
-	commits      commitQueue
-	resolver     resolver
+	payments       paymentIndex
+	version1       version1Store
+	reader         accountReader
+	history        historyScanner
+	budget         budget
+	reservations   reservationSet
+	preparedNonces preparedNonceSet
+	confirmation   nonceConfirmation
+	scheduler      scheduler
+	signing        signingQueue
+	commits        commitQueue
+	resolver       resolver
 }
 
 // OpenSender waits until no other sender uses key with this store, and resumes the key's open payments.
@@ -133,6 +134,10 @@ func (c *Client) OpenSenderWithSigner(ctx context.Context, signer Signer, option
 func (s *Sender) loadState() (open map[protocol.Reference]*Payment, err error) {
 	var last *segment
 	if s.journal, last, err = openJournal(s.client.config.Store, s.address); err != nil {
+		return nil, err
+	}
+	s.preparedNonces = preparedNonceSet{sender: s}
+	if err := s.preparedNonces.loadEntries(); err != nil {
 		return nil, err
 	}
 	s.version1 = version1Store{client: s.client, journal: s.journal, publicKey: s.publicKey, address: s.address, nonces: &s.nonces}

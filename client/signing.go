@@ -97,7 +97,9 @@ func (s *Sender) waitUntilSigned(ctx context.Context, call *signingCall, prepare
 			call.balanceRead = balanceUnread
 		}
 		s.mutex.Unlock()
-		switch {
+		switch used, isNonceUsed := errors.AsType[*usedNonceError](err); {
+		case isNonceUsed:
+			err = s.preparedNonces.resolveNonce(ctx, used)
 		case mustWait:
 			scanError, err = nil, s.scheduler.waitForTurn(ctx, err, idleSignal)
 		case errors.Is(err, ErrIncompleteHistory) && scanError == nil:
@@ -196,8 +198,8 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 	if err := s.checkKinds(requests); err != nil {
 		return err
 	}
-	for _, request := range requests {
-		if err := checkPreparedTransfer(request.prepared, s.findFreeNonce(), s.client.getLatestNumber()); err != nil {
+	for index, request := range requests {
+		if err := s.preparedNonces.checkRequest(request, index == 0); err != nil {
 			return err
 		}
 		if s.computeLastNumber(request.Deadline) <= s.reader.estimateLatestNumber() {

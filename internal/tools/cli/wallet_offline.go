@@ -171,7 +171,7 @@ func newWalletSignCommand() *cobra.Command {
 		view.IsOffline = true
 		view.WriteText(command.ErrOrStderr())
 		if !*isConfirmed {
-			if err := wallet.ConfirmSignature(command.Context(), command.InOrStdin(), command.ErrOrStderr()); err != nil {
+			if err := wallet.ConfirmSignature(command.Context(), arguments[0], command.InOrStdin(), command.ErrOrStderr()); err != nil {
 				return err
 			}
 		}

@@ -137,9 +137,21 @@ func formatWithCount(unit protocol.Unit, amount uint64) string {
 	return fmt.Sprintf("%s (%d of the smallest unit)", unit.FormatAmount(amount), amount)
 }
 
-// ConfirmSignature asks the user if input is a terminal. A script has no one to ask.
-func ConfirmSignature(ctx context.Context, input io.Reader, prompts io.Writer) error {
-	if file, isFile := input.(*os.File); !isFile || !term.IsTerminal(int(file.Fd())) {
+// ConfirmSignature asks the user if input is a terminal. If input carried the payment at path, it asks on the process's
+// controlling terminal. A script has no one to ask.
+func ConfirmSignature(ctx context.Context, path string, input io.Reader, prompts io.Writer) error {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return nil
+	}
+	if path == "-" || isSameFile(path, file) {
+		terminal, err := os.OpenFile("/dev/tty", os.O_RDWR, 0)
+		if err != nil {
+			return nil //nolint:nilerr // the process has no terminal
+		}
+		defer terminal.Close()
+		input, prompts = terminal, terminal
+	} else if !term.IsTerminal(int(file.Fd())) {
 		return nil
 	}
 	fmt.Fprint(prompts, "Sign this transfer? [y/N] ")
@@ -156,4 +168,10 @@ func ConfirmSignature(ctx context.Context, input io.Reader, prompts io.Writer) e
 	case <-ctx.Done():
 	}
 	return errors.New("nothing was signed")
+}
+
+func isSameFile(path string, file *os.File) bool {
+	named, pathError := os.Stat(path)
+	opened, fileError := file.Stat()
+	return pathError == nil && fileError == nil && os.SameFile(named, opened)
 }

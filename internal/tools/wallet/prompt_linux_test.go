@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -49,6 +51,26 @@ func TestPastedPhraseIsReadWholeAndLeavesNoInput(t *testing.T) {
 		var nextLine string
 		if _, err := fmt.Fscanln(os.Stdin, &nextLine); nextLine != "next" {
 			t.Fatalf("%q left the input %q: %v", pasted, nextLine, err)
+		}
+	}
+}
+
+func TestPipedPaymentIsConfirmedOnTheControllingTerminal(t *testing.T) {
+	const childVariable = "BUCKETCHAIN_TEST_CONFIRMATION_PATH"
+	if path := os.Getenv(childVariable); path != "" {
+		requireSuccess(t, wallet.ConfirmSignature(t.Context(), path, os.Stdin, io.Discard))
+		return
+	}
+	for _, path := range []string{"-", "/dev/stdin"} {
+		for answer, isConfirmed := range map[string]bool{"y\n": true, "\n": false} {
+			_, err := replaceStdinWithTerminal(t).WriteString(answer)
+			requireSuccess(t, err)
+			child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
+			child.Env, child.Stdin, child.ExtraFiles = append(os.Environ(), childVariable+"="+path), strings.NewReader("{}"), []*os.File{os.Stdin}
+			child.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Setctty: true, Ctty: 3}
+			if output, err := child.CombinedOutput(); (err == nil) != isConfirmed {
+				t.Errorf("path %q with the answer %q gave %v: %s", path, answer, err, output)
+			}
 		}
 	}
 }

@@ -12,6 +12,7 @@ export type ErrorCode =
   | 'sponsor_refused'
   | 'outdated_payment'
   | 'earlier_payment_missing'
+  | 'already_prepared'
   | 'incomplete_history'
   | 'unexplained_balance'
   | 'late_start'

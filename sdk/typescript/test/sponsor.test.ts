@@ -3,9 +3,10 @@ import { test } from 'node:test';
 import { BucketchainError, buildPayment, createKeySponsor, formatPreparedPayment, MemoryStorage, parsePreparedPayment, signPreparedPayment, submitPayment, Wallet, type BuildOptions, type PaymentRequest, type PreparedPayment, type Signer, type Sponsor, type SponsorshipRequest, type SubmitOptions } from '../src/node.ts';
 import { verifyTransfer, verifyTransferSignature } from '../src/protocol/transfer.ts';
 import { getLatestEpoch } from '../src/protocol/chain.ts';
-import { MockNetwork } from './support/mock-network.ts';
+import { HISTORY_PATH } from './support/manual-network.ts';
+import { buildRefusal, MockNetwork } from './support/mock-network.ts';
 import { getTestSigner, INITIAL_BALANCE, TestChain } from './support/test-chain.ts';
-import { openWallet, REQUEST, stopAtState } from './support/wallets.ts';
+import { copyStorage, openWallet, REQUEST, stopAtState } from './support/wallets.ts';
 
 const FEE = 2n;
 const ORDER = { ...REQUEST, fee: FEE };
@@ -104,9 +105,9 @@ test('a sponsor refuses once its account has been emptied', async () => {
   await assert.rejects(wallet.send({ ...ORDER, idempotencyKey: 'second' }), { code: 'sponsor_refused', message: /has 0/ });
 });
 
-/** Builds in a new storage, and passes the payment through its file form before and after the signature. */
-async function preparePayment(network: MockNetwork, request: PaymentRequest, options?: BuildOptions): Promise<PreparedPayment> {
-  const client = await network.openClient();
+/** Builds, by default in a new storage, and passes the payment through its file form before and after the signature. */
+async function preparePayment(network: MockNetwork, request: PaymentRequest, options?: BuildOptions, storage = new MemoryStorage()): Promise<PreparedPayment> {
+  const client = await network.openClient({ storage });
   const { prepared } = await buildPayment(client, getTestSigner(0).publicKey, request, options);
   assert.ok(prepared);
   assert.equal(await new Wallet(client, getTestSigner(0)).getPayment(request.idempotencyKey), undefined);
@@ -140,6 +141,82 @@ test('a prepared payment is sent only with the next nonce, before its expiry and
   while (network.blocks.length <= late.transfer.expiry) network.addBlock();
   await assert.rejects(submitFromNewStorage(network, late), { code: 'outdated_payment', message: /expired/ });
   assert.deepEqual(listChanges(network), [-22n, 20n, -FEE]);
+});
+
+test('a crash during buildPayment or submitPayment leaves nothing that a wallet would sign, and a repeated submitPayment pays', async () => {
+  for (const step of ['build', 'submit']) {
+    const [network, storage] = [createNetwork(), new MemoryStorage()];
+    const prepared = await preparePayment(network, ORDER);
+    const client = await network.openClient({ storage });
+    const [crashedStorages, setItem] = [[] as MemoryStorage[], storage.setItem.bind(storage)];
+    storage.setItem = (key, value) => {
+      setItem(key, value);
+      crashedStorages.push(copyStorage(storage));
+    };
+    network.setProducerBehavior(() => buildRefusal(503, 'not_ready'));
+    const options = { timeoutMs: 2000 };
+    await assert.rejects(step === 'build' ? buildPayment(client, prepared.transfer.senderKey, ORDER, options) : submitPayment(client, prepared, options), { code: 'unavailable' });
+    network.setProducerBehavior(() => undefined);
+    assert.ok(crashedStorages.length > 0);
+    for (const crashed of crashedStorages) assert.deepEqual(await (await openWallet(network, { storage: copyStorage(crashed) })).resumePayments(), []);
+    for (const crashed of crashedStorages) assert.equal((await submitPayment(await network.openClient({ storage: crashed }), prepared)).state, 'final');
+    assert.equal(listChanges(network)[1], 10n);
+  }
+});
+
+test('submitPayment gives the sponsor no transfer that can execute', async () => {
+  const [network, seen] = [createNetwork(), [] as SponsorshipRequest[]];
+  const sponsor = await createSponsor(network, (requests) => (seen.push(...requests) > 0 ? [] : undefined));
+  const prepared = await preparePayment(network, ORDER, { sponsor });
+  await assert.rejects(submitFromNewStorage(network, prepared, { sponsor }), { code: 'sponsor_refused' });
+  assert.deepEqual(seen.map(({ transfer }) => Object.values(transfer).includes(prepared.transfer.signature)), [false]);
+});
+
+test('a storage signs a built order at no other nonce until its transfer has expired', async () => {
+  const [network, storage] = [createNetwork(), new MemoryStorage()];
+  const first = await preparePayment(network, { ...ORDER, idempotencyKey: 'first' });
+  const [second, late] = [await preparePayment(network, ORDER, { after: first }, storage), { ...ORDER, idempotencyKey: 'late' }];
+  const wallet = await openWallet(network, { storage });
+  await assert.rejects(wallet.send(ORDER), { code: 'already_prepared' });
+  await assert.rejects(preparePayment(network, ORDER, {}, storage), { code: 'already_prepared' });
+  await preparePayment(network, ORDER, { after: first }, storage);
+  const { expiry } = (await preparePayment(network, late, { after: second, expiryBlocks: 3 }, storage)).transfer;
+  while (network.blocks.length <= expiry) network.addBlock();
+  assert.equal((await (await openWallet(network, { storage })).send(late)).transfer?.nonce, 0n);
+  assert.equal((await wallet.send(ORDER)).transfer?.nonce, second.transfer.nonce);
+  assert.equal(listChanges(network)[1], 20n);
+});
+
+test('a posted file is never outdated, and its new key is not paid again', async () => {
+  for (const [refusedPaths, expected] of [['', 'final'], ['history', 'final'], ['receipts', 'final'], ['history receipts', 'incomplete_history']] as const) {
+    const [network, storage, request] = [createNetwork(), new MemoryStorage(), { ...ORDER, isNewKey: true }];
+    const [rival, prepared] = [await preparePayment(network, { ...ORDER, idempotencyKey: 'rival' }), await preparePayment(network, request, {}, storage)];
+    network.addBlock(prepared.transfer);
+    const isRefused = (path: string) => (refusedPaths.includes('history') && HISTORY_PATH.test(path)) || (refusedPaths.includes('receipts') && path.startsWith('/v1/transactions/'));
+    const fetchUrl: typeof fetch = (input, init) => (isRefused(new URL(input as string).pathname + new URL(input as string).search) ? Promise.resolve(buildRefusal(404, 'not_found')) : network.fetch(input, init));
+    const describeResult = (result: Promise<{ state: string }>) => result.then(({ state }) => state, (error: unknown) => (error as BucketchainError).code);
+    const submit = async (payment: PreparedPayment) => describeResult(submitPayment(await network.openClient({ fetch: fetchUrl }), payment, { isNewKey: true }));
+    const hasHistory = !refusedPaths.includes('history');
+    assert.equal(await describeResult((await openWallet(network, { storage, fetch: fetchUrl })).send(request)), hasHistory ? 'final' : 'incomplete_history');
+    assert.deepEqual([await submit(prepared), await submit(rival)], [expected, hasHistory ? 'outdated_payment' : 'incomplete_history']);
+    assert.equal(listChanges(network)[1], 10n);
+  }
+});
+
+test('a payment that the signer declines in its turn leaves the queue, and resumePayments keeps the others', async () => {
+  const [network, key, declined] = [createNetwork(), getTestSigner(0), new Error('declined')];
+  let failure: Error = declined;
+  const signMessage: Signer['signMessage'] = (message, context) => (context?.transfer.amount === 10n ? key.signMessage(message) : Promise.reject(failure));
+  const wallet = new Wallet(await network.openClient(), { publicKey: key.publicKey, signMessage });
+  const createOrder = (amount: bigint) => ({ ...ORDER, idempotencyKey: `order-${amount}`, amount });
+  await wallet.send(ORDER, stopAtState('pending'));
+  const [, second] = await Promise.allSettled([wallet.send(ORDER), wallet.send(createOrder(20n))]);
+  assert.deepEqual([second, await wallet.getPayment('order-20')], [{ status: 'rejected', reason: declined }, undefined]);
+  failure = new BucketchainError('unavailable', 'the device is locked');
+  for (const amount of [30n, 40n]) assert.equal((await wallet.send(createOrder(amount), stopAtState('queued'))).state, 'queued');
+  failure = declined;
+  await assert.rejects(wallet.resumePayments(), declined);
+  assert.deepEqual([await wallet.getPayment('order-30'), (await wallet.getPayment('order-40'))?.state], [undefined, 'queued']);
 });
 
 test('no changed character of a file changes its payment', async () => {

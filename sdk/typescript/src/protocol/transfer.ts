@@ -1,7 +1,7 @@
 import { ed25519 } from '@noble/curves/ed25519.js';
 import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex, concatBytes, encodeText, hexToBytes, type Hex } from '../bytes.ts';
-import { requireCondition, requireValid } from '../errors.ts';
+import { hasErrorCode, requireCondition, requireValid } from '../errors.ts';
 import type { Address } from './address.ts';
 import type { Chain, Epoch } from './chain.ts';
 import { encode, MAX_U64, u64 } from './codec.ts';
@@ -25,7 +25,8 @@ export function buildSignedMessage({ purpose, chainId, transfer }: SigningContex
 /** An Ed25519 key. An app may implement it on a hardware key store. */
 export interface Signer {
   readonly publicKey: Hex;
-  /** A wallet always passes `context`. It discards a signature that comes after `signal` has aborted, so a device should then close its prompt. */
+  /** A wallet always passes `context`. It discards a signature that comes after `signal` has aborted, so a device should then close its prompt.
+   * Any error but a BucketchainError with the code `unavailable` declines the payment, which then leaves the queue. */
   signMessage(message: Uint8Array, context?: SigningContext, signal?: AbortSignal): Uint8Array | Promise<Uint8Array>;
 }
 
@@ -40,6 +41,8 @@ export function deriveTestAccountSeed(index: number | bigint): Uint8Array {
 }
 
 const builtInSigners = new WeakSet<Signer>();
+/** By the signer's error, which reaches the app unchanged. */
+const declinedTransfers = new WeakMap<object, UnsignedTransfer>();
 
 /** Returns a signer that holds a copy of `seed` in memory. */
 export function createSigner(seed: Uint8Array): Signer {
@@ -52,10 +55,19 @@ export function createSigner(seed: Uint8Array): Signer {
 
 /** Verifies what an external signer returns, because an invalid transfer would hold its nonce until its expiry. */
 export async function requestSignature(signer: Signer, context: SigningContext, signMessage: Signer['signMessage'] = signer.signMessage.bind(signer)): Promise<Uint8Array> {
-  const signature = await signMessage(buildSignedMessage(context), context);
-  if (!builtInSigners.has(signer)) verifyEd25519(signer.publicKey, buildSignedMessage(context), signature);
-  return signature;
+  try {
+    const signature = await signMessage(buildSignedMessage(context), context);
+    if (!builtInSigners.has(signer)) verifyEd25519(signer.publicKey, buildSignedMessage(context), signature);
+    return signature;
+  } catch (cause) {
+    const error: unknown = typeof cause === 'object' && cause !== null ? cause : new Error(String(cause));
+    if (!hasErrorCode(error, 'unavailable')) declinedTransfers.set(error as object, context.transfer);
+    throw error;
+  }
 }
+
+/** Returns the transfer that a signer declined by throwing `error`, or undefined for any other error. */
+export const findDeclinedTransfer = (error: unknown): UnsignedTransfer | undefined => declinedTransfers.get(error as object);
 
 /** Signs a transfer from `signer` for the chain `chainId`. */
 export async function signTransfer(chainId: Hex, signer: Signer, fields: Omit<TransferFields, 'senderKey'>): Promise<Transfer> {

@@ -11,7 +11,7 @@ import type { PaymentRecord } from './records.ts';
 const CONCURRENT_REQUEST_COUNT = 8;
 
 /** Returns the receipt of the transfer of `record`, or undefined if no endpoint serves one. That of an open payment may be only at the checkers that listed it. */
-export function requestReceipt(client: LightClient, { chainId, transfer, outcome }: PaymentRecord, signal: AbortSignal, undecidedProducers = new Set<Endpoint>()): Promise<VerifiedReceipt | undefined> {
+export function requestReceipt(client: LightClient, { chainId, transfer, outcome }: Pick<PaymentRecord, 'chainId' | 'transfer' | 'outcome'>, signal: AbortSignal, undecidedProducers = new Set<Endpoint>()): Promise<VerifiedReceipt | undefined> {
   return searchReceipt(client, computeTransferId(chainId, transfer), { signal, needsEveryEndpoint: outcome === undefined, undecidedProducers }).catch((error: unknown) => {
     if (!isEndpointFault(error)) throw error;
     return undefined;

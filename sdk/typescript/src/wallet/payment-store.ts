@@ -77,8 +77,14 @@ export class PaymentStore {
   private readonly onOutcome: OutcomeListener;
   private readonly waiting: WaitingPayments;
   private hasListedRecords = false;
+  private readonly unstoredKey: string | undefined;
+  /** Holds the payment of `unstoredKey` while it is queued. */
+  private unstoredQueue: QueuedPayment[] = [];
+  /** The stored queue at the start of the running operation. */
+  private storedQueue: QueuedPayment[] = [];
 
-  constructor(client: LightClient, senderKey: Hex, waiting: WaitingPayments, onOutcome: OutcomeListener) {
+  /** The payment of the idempotency key `unstoredKey` is queued only in this instance's memory, where no wallet that can sign finds it. */
+  constructor(client: LightClient, senderKey: Hex, waiting: WaitingPayments, onOutcome: OutcomeListener, unstoredKey?: string) {
     const key = `${client.storagePrefix}wallet/${convertAddressToHex(deriveAddress(senderKey))}`;
     this.client = client;
     this.senderKey = senderKey;
@@ -87,6 +93,7 @@ export class PaymentStore {
     this.closedPayments = new ClosedPayments(client.storage, `${key}/`, senderKey);
     this.onOutcome = onOutcome;
     this.waiting = waiting;
+    this.unstoredKey = unstoredKey;
   }
 
   readState(): Promise<WalletState> {
@@ -144,7 +151,7 @@ export class PaymentStore {
       requireCondition(queue.size <= state.queuedPayments.length || state.openPayments.length + queue.size <= MAX_OPEN_PAYMENT_COUNT, 'too_many_payments', `the wallet would have more than ${MAX_OPEN_PAYMENT_COUNT} open payments`);
       const signed = policy && candidates.length > 0 ? await this.signSelectedPayments(state, [...queue.values()], candidates, policy) : [];
       for (const { idempotencyKey } of signed) queue.delete(idempotencyKey);
-      if (signed.length > 0 || queue.size !== state.queuedPayments.length) await this.state.write({ ...state, openPayments: [...state.openPayments, ...signed], queuedPayments: [...queue.values()] });
+      if (signed.length > 0 || queue.size !== state.queuedPayments.length) await this.writeState({ ...state, openPayments: [...state.openPayments, ...signed], queuedPayments: [...queue.values()] });
     });
   }
 
@@ -166,7 +173,7 @@ export class PaymentStore {
         throw error;
       });
       const openPayments = [...state.openPayments, ...signed];
-      if (openPayments.length > state.openPayments.length) await this.state.write({ ...state, openPayments });
+      if (openPayments.length > state.openPayments.length) await this.writeState({ ...state, openPayments });
       return openPayments;
     });
   }
@@ -178,7 +185,7 @@ export class PaymentStore {
     const isSelected = ({ idempotencyKey, transfer }: PaymentRecord) => equalBytes(transfer.signature, signatures.get(idempotencyKey) ?? new Uint8Array());
     const needsChange = (record: PaymentRecord) => isSelected(record) && Object.entries(change).some(([name, value]) => record[name as keyof typeof change] !== value);
     return this.withState(async (state) => {
-      if (state.openPayments.some(needsChange)) await this.state.write({ ...state, openPayments: state.openPayments.map((record) => (needsChange(record) ? { ...record, ...change } : record)) });
+      if (state.openPayments.some(needsChange)) await this.writeState({ ...state, openPayments: state.openPayments.map((record) => (needsChange(record) ? { ...record, ...change } : record)) });
     });
   }
 
@@ -235,7 +242,7 @@ export class PaymentStore {
         reservations: reservations.filter((reservation) => isReservationActive(this.client, reservation, accountNonce)),
         paidIndex: await this.closedPayments.index.appendNames(state.paidIndex, paidNames),
       };
-      await this.state.write(nextState);
+      await this.writeState(nextState);
       for (const nonce of unstoredNonces) unstored.addNonce(nonce);
       if (nextState.reservations.length < reservations.length && (await this.loadReservations(nextState)).own.length === 0) await this.bindings.remove();
     });
@@ -257,7 +264,7 @@ export class PaymentStore {
       const { earlierNonces, knownNonces, paidIndex } = state;
       if (this.hasListedRecords || earlierNonces.every(({ start, end }) => findMissingNonce(knownNonces, start) >= end)) return;
       const { nonces, names } = await this.closedPayments.adoptEarlierRecords((nonce) => hasNonce(earlierNonces, nonce) && !hasNonce(knownNonces, nonce));
-      if (nonces.length > 0) await this.state.write({ ...state, knownNonces: nonces.reduce(addNonce, knownNonces), paidIndex: await this.closedPayments.index.appendNames(paidIndex, names) });
+      if (nonces.length > 0) await this.writeState({ ...state, knownNonces: nonces.reduce(addNonce, knownNonces), paidIndex: await this.closedPayments.index.appendNames(paidIndex, names) });
       this.hasListedRecords = true;
     });
   }
@@ -267,7 +274,7 @@ export class PaymentStore {
     return this.withState(async (state) => {
       const endNonce = state.firstUnstoredNonce ?? MAX_U64;
       const ranges = state.earlierNonces.map(({ start, end }) => ({ start: start > firstNonce ? start : firstNonce, end: end < endNonce ? end : endNonce }));
-      if (ranges.some(({ start, end }) => findMissingNonce(state.knownNonces, start) < end)) await this.state.write({ ...state, knownNonces: ranges.reduce(addRange, state.knownNonces) });
+      if (ranges.some(({ start, end }) => findMissingNonce(state.knownNonces, start) < end)) await this.writeState({ ...state, knownNonces: ranges.reduce(addRange, state.knownNonces) });
     });
   }
 
@@ -281,7 +288,7 @@ export class PaymentStore {
       const expired = new Set(state.openPayments.filter((record) => isExpired(chain, record, account)));
       const queuedPayments = [...state.queuedPayments];
       for (const record of expired) await this.closePayment(record, { ...record, outcome: { kind: 'expired', receipt: undefined } }, queuedPayments, false);
-      if (expired.size > 0 || accountNonce !== state.accountNonce) await this.state.write({ ...state, accountNonce, queuedPayments, openPayments: state.openPayments.filter((record) => !expired.has(record)) });
+      if (expired.size > 0 || accountNonce !== state.accountNonce) await this.writeState({ ...state, accountNonce, queuedPayments, openPayments: state.openPayments.filter((record) => !expired.has(record)) });
     });
   }
 
@@ -294,7 +301,7 @@ export class PaymentStore {
       if (removedKeys.length === 0) return false;
       const cancelledReferences = [...state.cancelledReferences, ...removedKeys.map((key) => deriveCanonicalReference(this.senderKey, key))].slice(-MAX_OPEN_PAYMENT_COUNT);
       const queuedPayments = state.queuedPayments.filter((terms) => !isSelected(terms));
-      await this.state.write({ ...state, queuedPayments, cancelledReferences, cancellationCount: state.cancellationCount + BigInt(removedKeys.length) });
+      await this.writeState({ ...state, queuedPayments, cancelledReferences, cancellationCount: state.cancellationCount + BigInt(removedKeys.length) });
       // Another device may have paid them.
       return !(await this.findInState(state, idempotencyKeys)).some(Boolean);
     });
@@ -367,7 +374,18 @@ export class PaymentStore {
   private withState<T>(operation: (state: WalletState) => Promise<T>): Promise<T> {
     return this.state.runExclusive(async () => {
       await this.closedPayments.unstored.removeProbe();
-      return operation((await this.state.read()) ?? EMPTY_STATE);
+      const state = (await this.state.read()) ?? EMPTY_STATE;
+      if (this.unstoredKey === undefined) return operation(state);
+      const findStored = createKeyLookup((this.storedQueue = state.queuedPayments));
+      return operation({ ...state, queuedPayments: [...state.queuedPayments, ...this.unstoredQueue.filter(({ idempotencyKey }) => !findStored(idempotencyKey))] });
     });
+  }
+
+  private async writeState(state: WalletState): Promise<void> {
+    if (this.unstoredKey === undefined) return this.state.write(state);
+    const [findStored, ownKey] = [createKeyLookup(this.storedQueue), canonicalizeText(this.unstoredKey)];
+    const isUnstored = ({ idempotencyKey }: QueuedPayment) => !findStored(idempotencyKey) && canonicalizeText(idempotencyKey) === ownKey;
+    await this.state.write({ ...state, queuedPayments: state.queuedPayments.filter((terms) => !isUnstored(terms)) });
+    this.unstoredQueue = state.queuedPayments.filter(isUnstored);
   }
 }

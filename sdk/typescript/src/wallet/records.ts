@@ -78,6 +78,15 @@ export const Bindings = list(Binding, MAX_RESERVED_COUNT);
 /** The expiries of invoices, by the references of their payments. */
 export const Deadlines = list(struct({ reference, deadlineMs: u64 }), MAX_OPEN_PAYMENT_COUNT);
 
+/** The most stored nonces of prepared transfers that can still execute, and of the others. They take 800 KB of storage. */
+export const MAX_LIVE_PREPARED_COUNT = 8192;
+export const MAX_ENDED_PREPARED_COUNT = 1024;
+
+/** Stands for the transfers that `buildPayment` has returned for one key, all at one nonce. */
+const PreparedNonce = struct({ reference, chainId: hash, nonce: u64, expiry: u64 });
+export type PreparedNonce = Decoded<typeof PreparedNonce>;
+export const PreparedNonceList = list(PreparedNonce, MAX_LIVE_PREPARED_COUNT + MAX_ENDED_PREPARED_COUNT);
+
 /** The imported transfers whose record names have one prefix. */
 export const ImportedPartition = list(struct({
   name: reference,

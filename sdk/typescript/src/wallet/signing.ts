@@ -17,11 +17,12 @@ import { NonceConfirmation } from './nonce-confirmation.ts';
 import { addNonce, findMissingNonce, hasNonce, type NonceSet } from './nonce-set.ts';
 import type { PaymentStore } from './payment-store.ts';
 import { isSigned } from './payment.ts';
+import { PreparedNonces } from './prepared-nonces.ts';
 import { needsTransfer, type PaymentRecord, type PaymentTerms, type WalletState } from './records.ts';
 import { getPlausibleFeeLimit, hasUnconfirmedFee, requireSameTerms, requireSignableTerms } from './request.ts';
 import { MIN_RESERVED_COUNT } from './reservation.ts';
 import type { Sponsor } from './sponsor.ts';
-import { signDrafts } from './transfer-signing.ts';
+import { isOfflineSigner, signDrafts } from './transfer-signing.ts';
 import type { WaitingPayments } from './waiting-payments.ts';
 
 /** How long a verified account is reused, which saves a round trip and a certificate. */
@@ -68,6 +69,7 @@ export class PaymentSigner {
   private readonly options: SigningOptions;
   readonly confirmation = new NonceConfirmation();
   readonly deadlines: InvoiceDeadlines;
+  private readonly preparedNonces: PreparedNonces;
   /** The balance of `lastAccount`, less the transfers that are signed for its nonce and later ones. It is 0 after a failed transfer. */
   private availableBalance = 0n;
   /** The last read of the account succeeded. */
@@ -84,6 +86,7 @@ export class PaymentSigner {
     this.address = deriveAddress(options.signer.publicKey);
     this.options = options;
     this.deadlines = new InvoiceDeadlines(options.client, options.signer.publicKey);
+    this.preparedNonces = new PreparedNonces(options.client, options.signer.publicKey);
   }
 
   /** Returns the latest number if the chain has kept its pace since a recent read, or undefined without one. */
@@ -134,7 +137,9 @@ export class PaymentSigner {
     const isCacheSufficient = source === 'recent' && !needsBalance && (await this.canReuseAccount(unsigned));
     if (source === 'required') await this.requireAccount(signal);
     else if (source !== 'last' && !isCacheSufficient) await this.waitForAccount(signal);
-    await this.importOtherTransfers(unsigned, signal);
+    const isPrepared = await this.includePreparedNonces(unsigned);
+    if (await this.importSignedTransfer(signal)) unsigned = await this.selectUnsigned(unsigned);
+    if (unsigned.length > 0) await this.importOtherTransfers(unsigned, signal, isPrepared);
     // A concurrent call's read may have failed since this one's.
     const hasBalance = source === 'required' || this.isBalanceCurrent;
     this.hasCachedNonce = isCacheSufficient || !hasBalance;
@@ -145,8 +150,9 @@ export class PaymentSigner {
     const { version } = getLatestEpoch(client.chain);
     requireCondition(!this.options.sponsor || version >= 3 || unsigned.length === 0, 'invalid_argument', `a sponsor needs protocol version 3, the chain has version ${version}`);
     await this.requireUniqueTerms(unsigned);
+    if (isPrepared) await this.preparedNonces.requireSameNonces(unsigned, (await this.options.store.readState()).accountNonce ?? 0n, isOfflineSigner(this.options.signer) ? this.options.signer.minNonce : undefined);
     // A prepared transfer has its invoice's deadline in its expiry.
-    for (const { idempotencyKey } of 'hasSignedTransfer' in this.options.signer ? [] : unsigned) {
+    for (const { idempotencyKey } of 'signedTransfer' in this.options.signer ? [] : unsigned) {
       requireCondition((await this.deadlines.getLastNumber(idempotencyKey)) > (this.estimateNumber() ?? client.latestHeader.number), 'too_late', `payment ${JSON.stringify(idempotencyKey)}: the payment request has expired, and nothing was signed`);
     }
     const reservationFee = source === 'required' ? await this.computeReservationFee(unsigned) : 0n;
@@ -181,13 +187,15 @@ export class PaymentSigner {
       const [lastNumber, reference] = [await this.deadlines.getLastNumber(idempotencyKey), waiting.getReference(idempotencyKey)];
       drafts.push({ senderKey: signer.publicKey, recipient, amount, fee, nonce: nonces.next().value, expiry: expiry < lastNumber ? expiry : lastNumber, memo: joinMemo(memo, reference) });
     }
-    const transfers = await signDrafts(chain.id, drafts, signer, sponsor, signal).catch((error: unknown) => {
-      if (hasErrorCode(error, 'sponsor_refused')) waiting.setRefused(payments, error);
+    const transfers = await signDrafts(chain.id, drafts, signer, sponsor, this.lastAccount, signal).catch((error: unknown) => {
+      waiting.setRefused(hasErrorCode(error, 'sponsor_refused') ? payments : waiting.selectDeclined(payments, error), error);
       throw error;
     });
+    // Only its key can sign an offline payment again, so it never returns to the queue.
+    const isOffline = isOfflineSigner(signer);
     return transfers.map((transfer, index) => {
       const { idempotencyKey, allowSameTerms, firstNonce = 0n, isKeyRandom = false } = getElement(payments, index);
-      const record = { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, firstNonce, isReceived: false, hasCachedNonce: this.hasCachedNonce, allowSameTerms };
+      const record = { idempotencyKey, chainId: chain.id, transfer, deadline: undefined, outcome: undefined, firstNonce, isReceived: isOffline, hasCachedNonce: this.hasCachedNonce && !isOffline, allowSameTerms };
       this.confirmation.observeSignature(record, this.isNonceConfirmed(state), isKeyRandom);
       this.signedCosts.set(transfer.nonce, this.computeDebit(record));
       this.availableBalance -= this.computeDebit(record);
@@ -286,8 +294,28 @@ export class PaymentSigner {
     });
   }
 
+  /** Extends the search for each of `payments` to the nonce of its prepared transfer, which anyone may have posted, and reports whether any has one. */
+  private async includePreparedNonces(payments: PaymentTerms[]): Promise<boolean> {
+    const { signer } = this.options;
+    const [storedNonces, signedNonce] = [await this.preparedNonces.findNonces(payments), isOfflineSigner(signer) ? signer.signedTransfer?.nonce : undefined];
+    const { accountNonce = 0n } = signedNonce === undefined && storedNonces.size === 0 ? {} : await this.options.store.readState();
+    for (const terms of payments) {
+      for (const nonce of [storedNonces.get(terms), signedNonce]) if (nonce !== undefined && nonce <= (terms.firstNonce ?? accountNonce)) terms.firstNonce = nonce;
+    }
+    return signedNonce !== undefined || storedNonces.size > 0;
+  }
+
+  /** Requests the receipt of an offline signer's transfer if its nonce is used, which needs no history, and reports whether it did. */
+  private async importSignedTransfer(signal: AbortSignal): Promise<boolean> {
+    const { client, store, signer } = this.options;
+    const transfer = isOfflineSigner(signer) ? signer.signedTransfer : undefined;
+    if (!transfer || transfer.nonce >= ((await store.readState()).accountNonce ?? 0n)) return false;
+    await this.importReceipt({ chainId: client.chain.id, transfer, outcome: undefined }, signal);
+    return true;
+  }
+
   /** Records the final transfers that may have paid `payments`, but for those that a delivery is resolving, or throws `incomplete_history`. */
-  private async importOtherTransfers(payments: PaymentTerms[], signal: AbortSignal): Promise<void> {
+  private async importOtherTransfers(payments: PaymentTerms[], signal: AbortSignal, isPrepared: boolean): Promise<void> {
     const { client, store, isActive } = this.options;
     await store.adoptEarlierRecords();
     const state = await store.readState();
@@ -309,12 +337,12 @@ export class PaymentSigner {
       const coveredNonces = addNonces(ownNonces.reduce(addNonce, store.listKnownNonces(await store.readState())), activePayments);
       if (findMissingNonce(coveredNonces, firstNonce) >= accountNonce || (await this.selectUnsigned(payments)).length === 0) return;
       requireCondition(error.reason !== 'unreachable', 'unavailable', `the history was not read, and nothing was signed: ${error.message}`);
-      const advice = payments.some(({ allowRetry }) => allowRetry) ? '' : ' Only a key that no other device or earlier installation has known may set isNewKey, which skips the search.';
-      throw new BucketchainError('incomplete_history', `another device or a lost storage may have paid this idempotencyKey, so nothing was signed. Retry, or add an archive.${advice} Cause: ${error.message}`);
+      const advice = isPrepared || payments.some(({ allowRetry }) => allowRetry) ? '' : ' Only a key that no other device or earlier installation has known may set isNewKey, which skips the search.';
+      throw new BucketchainError('incomplete_history', `${isPrepared ? 'its prepared transfer' : 'another device or a lost storage'} may have paid this idempotencyKey, so nothing was signed. Retry, or add an archive.${advice} Cause: ${error.message}`);
     }
   }
 
-  private async importReceipt(record: PaymentRecord, signal: AbortSignal): Promise<void> {
+  private async importReceipt(record: Pick<PaymentRecord, 'chainId' | 'transfer' | 'outcome'>, signal: AbortSignal): Promise<void> {
     const receipt = await requestReceipt(this.options.client, record, signal);
     await this.options.store.saveReceipts(receipt ? [receipt] : []);
   }

@@ -1,6 +1,7 @@
 import type { Hex } from '../bytes.ts';
 import { createDeadline, waitForAbort } from '../client/timers.ts';
 import { BucketchainError, getElement } from '../errors.ts';
+import type { VerifiedAccount } from '../protocol/receipt.ts';
 import type { Transfer, TransferFields, UnsignedTransfer } from '../protocol/structures.ts';
 import { requestSignature, type Signer, type SigningContext } from '../protocol/transfer.ts';
 import { MAX_SPONSORSHIP_COUNT, requestSponsorKey, requestSponsorships, type Sponsor } from './sponsor.ts';
@@ -10,11 +11,17 @@ const MAX_SIGNING_DURATION_MS = 5000;
 
 /** Stands for a key on another machine, which signs a transfer that was built earlier. */
 export interface OfflineSigner extends Signer {
+  /** Names the only payment that the key signs. */
+  readonly idempotencyKey: string;
   /** Is present once the key has signed. */
-  readonly hasSignedTransfer?: true;
-  /** Returns the transfer to send in place of `draft`, or throws. */
-  replaceDraft(draft: UnsignedTransfer): UnsignedTransfer;
+  readonly signedTransfer?: Transfer;
+  /** The least nonce of a transfer that is being built. */
+  readonly minNonce?: bigint;
+  /** Returns the transfer to send in place of `draft`, or throws. `account` is the sender's last proven state. */
+  replaceDraft(draft: UnsignedTransfer, account: VerifiedAccount | undefined): UnsignedTransfer;
 }
+
+export const isOfflineSigner = (signer: Signer): signer is OfflineSigner => 'replaceDraft' in signer;
 
 /** Returns the results of `operation` for the first of `values`, as many as fit in `durationMs` and at least one. */
 async function mapWithinDuration<T, R>(values: T[], durationMs: number, operation: (value: T, index: number) => Promise<R>): Promise<R[]> {
@@ -35,11 +42,11 @@ async function requestSignatureUntilAbort(signer: Signer, context: SigningContex
 }
 
 /** Signs the first of `drafts`, which is not empty. A sponsored transfer needs two signatures of `signer`, and the one that can execute it comes last. */
-export async function signDrafts(chainId: Hex, drafts: TransferFields[], signer: Signer | OfflineSigner, sponsor: Sponsor | undefined, signal: AbortSignal): Promise<Transfer[]> {
+export async function signDrafts(chainId: Hex, drafts: TransferFields[], signer: Signer, sponsor: Sponsor | undefined, account: VerifiedAccount | undefined, signal: AbortSignal): Promise<Transfer[]> {
   const sponsorKey = sponsor && (await requestSponsorKey(sponsor, chainId, signer.publicKey));
   const transfers = drafts
     .map((draft): UnsignedTransfer => (sponsorKey === undefined ? draft : { ...draft, kind: 'sponsored', sponsorKey }))
-    .map((draft) => ('replaceDraft' in signer ? signer.replaceDraft(draft) : draft));
+    .map((draft) => (isOfflineSigner(signer) ? signer.replaceDraft(draft, account) : draft));
   const addSignature = async (transfer: UnsignedTransfer): Promise<Transfer> => ({ ...transfer, signature: await requestSignatureUntilAbort(signer, { purpose: 'transfer', chainId, transfer }, signal) });
   if (!sponsor) return mapWithinDuration(transfers, MAX_SIGNING_DURATION_MS, addSignature);
   const requests = await mapWithinDuration(transfers.slice(0, MAX_SPONSORSHIP_COUNT), MAX_SIGNING_DURATION_MS / 2, async (transfer) => (

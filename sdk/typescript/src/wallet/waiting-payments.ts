@@ -1,5 +1,7 @@
 import type { Hex } from '../bytes.ts';
 import { deriveCanonicalReference } from '../protocol/canonical-text.ts';
+import { splitMemo } from '../protocol/reference.ts';
+import { findDeclinedTransfer } from '../protocol/transfer.ts';
 import type { PaymentTerms } from './records.ts';
 
 /** A payment of a running call that may still need a transfer. */
@@ -15,7 +17,7 @@ export class WaitingPayments {
   readonly byReference = new Map<Hex, WaitingPayment>();
   /** The references of the waiting keys, which every check needs. */
   private readonly references = new Map<string, Hex>();
-  /** The sponsor's error for each waiting payment that it has refused, by canonical reference. */
+  /** The sponsor's or the signer's error for each waiting payment that it has refused, by canonical reference. */
   private readonly refusals = new Map<Hex, unknown>();
   private readonly senderKey: Hex;
 
@@ -46,6 +48,13 @@ export class WaitingPayments {
       const reference = this.getReference(idempotencyKey);
       if (this.byReference.has(reference)) this.refusals.set(reference, error);
     }
+  }
+
+  /** Returns the one of `payments` that the signer declined by throwing `error`, if any. */
+  selectDeclined(payments: PaymentTerms[], error: unknown): PaymentTerms[] {
+    const transfer = findDeclinedTransfer(error);
+    const reference = transfer && splitMemo(transfer.memo).reference;
+    return reference === undefined ? [] : payments.filter(({ idempotencyKey }) => this.getReference(idempotencyKey) === reference);
   }
 
   /** Throws the error of `setRefused` if one of `payments` has one. */

@@ -5,7 +5,7 @@ import type { Address } from '../protocol/address.ts';
 import { canonicalizeText } from '../protocol/canonical-text.ts';
 import { MAX_U64 } from '../protocol/codec.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
-import type { Signer } from '../protocol/transfer.ts';
+import { findDeclinedTransfer, type Signer } from '../protocol/transfer.ts';
 import { Delivery, type WalletContext } from './delivery.ts';
 import { fetchImportedReceipts, listImportedPayments } from './imported-receipts.ts';
 import { deriveInvoiceKey, normalizeInvoice, type Invoice, type InvoicePaymentOptions } from './invoice.ts';
@@ -19,6 +19,7 @@ import { PaymentSigner, type AccountSource } from './signing.ts';
 import type { Sponsor } from './sponsor.ts';
 import { submitToProducers } from './submission.ts';
 import { isWaiting, PaymentTracker } from './tracker.ts';
+import { isOfflineSigner } from './transfer-signing.ts';
 import { WaitingPayments } from './waiting-payments.ts';
 
 /** A batch is sent in groups, two at a time, so that one is signed while the other waits for its block. */
@@ -84,7 +85,7 @@ export class Wallet {
     const deliveries = new Map<string, Delivery>();
     this.client = client;
     this.waiting = new WaitingPayments(signer.publicKey);
-    this.store = new PaymentStore(client, signer.publicKey, this.waiting, (record, closed) => this.signer.observeOutcome(record, closed));
+    this.store = new PaymentStore(client, signer.publicKey, this.waiting, (record, closed) => this.signer.observeOutcome(record, closed), isOfflineSigner(signer) ? signer.idempotencyKey : undefined);
     this.signer = new PaymentSigner({ client, store: this.store, signer, sponsor, waiting: this.waiting, expiryBlocks, isKeyUnused, isOnlyDevice, maxFee, isActive: (idempotencyKey) => deliveries.has(idempotencyKey) });
     this.scheduler = new Scheduler(client, this.signer, this.waiting, isOnlyDevice);
     this.address = this.signer.address;
@@ -160,10 +161,13 @@ export class Wallet {
     return this.store.removePayment(idempotencyKey);
   }
 
-  /** Is `runCall` for an app's requests. Those that a sponsor has refused must not execute later, after the app has reported the refusal. */
+  /** Is `runCall` for an app's requests. Those that a sponsor or the signer has refused must not execute later, after the app has reported the refusal. */
   private runRequests<T>(payments: PaymentTerms[], operation: (start: CallStart) => Promise<T>, idempotencyKeys?: string[]): Promise<T> {
     return this.runCall(payments, operation, idempotencyKeys).catch(async (error: unknown) => {
-      if (hasErrorCode(error, 'sponsor_refused')) await this.store.dequeuePayments(payments.map(({ idempotencyKey }) => idempotencyKey));
+      // `resumePayments` names its keys. The app has accepted those payments one by one, so declining one keeps the others.
+      const isCallRefused = hasErrorCode(error, 'sponsor_refused') || (findDeclinedTransfer(error) !== undefined && !idempotencyKeys);
+      const refused = isCallRefused ? payments : this.waiting.selectDeclined(payments, error);
+      if (refused.length > 0) await this.store.dequeuePayments(refused.map(({ idempotencyKey }) => idempotencyKey));
       throw error;
     });
   }
@@ -281,7 +285,7 @@ export class Wallet {
   private isProvenRefusal(error: unknown, terms: PaymentTerms): boolean {
     // The open payments that take the balance may still expire.
     if (hasErrorCode(error, 'insufficient_funds')) return (this.signer.lastAccount?.balance ?? MAX_U64) < this.signer.computeCost([terms]);
-    return hasErrorCode(error, 'idempotency_conflict', 'invalid_argument', 'same_terms', 'too_late');
+    return hasErrorCode(error, 'idempotency_conflict', 'invalid_argument', 'same_terms', 'too_late', 'already_prepared');
   }
 
   /** Returns those of `payments` that can be signed now. It checks them together, and one by one if that is refused. */
@@ -294,7 +298,7 @@ export class Wallet {
         const lowestNonce = payments.reduce((min, { firstNonce }) => (firstNonce < min ? firstNonce : min), MAX_U64);
         return this.checkQueuedPayments(payments.filter(({ firstNonce }) => firstNonce > lowestNonce), tracker, signal, 'last');
       }
-      if (!hasErrorCode(error, 'insufficient_funds', 'excessive_fee', 'idempotency_conflict', 'invalid_argument', 'same_terms', 'too_late')) throw error;
+      if (!hasErrorCode(error, 'insufficient_funds', 'excessive_fee', 'idempotency_conflict', 'invalid_argument', 'same_terms', 'too_late', 'already_prepared')) throw error;
       if (payments.length === 1 && this.isProvenRefusal(error, getElement(payments, 0))) {
         // A refused payment must not wait in the queue until the account is funded.
         await this.cancelPayment(getElement(payments, 0).idempotencyKey);
