@@ -122,6 +122,13 @@ func (e *Epoch) checkHeaderVersion(header *Header) error {
 	return nil
 }
 
+// CheckFinalHeader makes the checks of VerifyCertificate on the version and the epoch of header, which no signature implies:
+// seals and votes have the same messages before and after a migration.
+func (c *Chain) CheckFinalHeader(header *Header) error {
+	c = c.GetSnapshot()
+	return cmp.Or(c.GetEpoch(header.Number).checkHeaderVersion(header), checkCertifiedEpoch(c, header))
+}
+
 // checkCertifiedEpoch checks that a certificate's header of version 3 names the epoch of its number.
 func checkCertifiedEpoch(chain *Chain, header *Header) error {
 	e := chain.GetEpoch(header.Number)

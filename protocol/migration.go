@@ -51,6 +51,13 @@ func (c *Chain) GetMigration() *Migration {
 	return nil
 }
 
+// IsSuperseded reports whether header is from before the chain's migration, and follows its last block by height or by
+// number. Version 3 signs there again, so nothing about such a header binds anyone. parent is nil if it is unknown.
+func (c *Chain) IsSuperseded(header, parent *Header) bool {
+	migration := c.GetMigration()
+	return migration != nil && !header.IsVersion3 && (header.Height > migration.Last.Header.Height || GetClaimedNumber(header, parent) > migration.Last.Header.Number)
+}
+
 // GetInheritedBonds returns the InheritedBonds of the genesis file from which the chain was opened, or nil.
 func (c *Chain) GetInheritedBonds() *BondTable {
 	if epochs := c.ListEpochs(); len(epochs) > 1 {

@@ -33,6 +33,9 @@ func GetClaimedNumber(header, parent *Header) uint64 {
 // epoch's producers also have a number that header's height can have: replaced producers keep their keys.
 func (c *Chain) FindHeaderEpoch(head, header, parent *Header) (*Epoch, error) {
 	c = c.GetSnapshot()
+	if c.IsSuperseded(header, parent) {
+		return nil, fmt.Errorf("%w: the migration to protocol version 3 has superseded the header at height %d", ErrWrongEpoch, header.Height)
+	}
 	number := GetClaimedNumber(header, parent)
 	first, last := GetNumberRange(head, header.Height)
 	claimed, nearest := c.GetEpoch(number), c.GetEpoch(max(first, min(number, last)))

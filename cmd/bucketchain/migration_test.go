@@ -114,6 +114,11 @@ func TestOperatorsMigrateARunningChain(t *testing.T) {
 	runBinary(t, plan...)
 
 	requireRefusal(t, "is a genesis without a migration", "migrate", "--config", getConfig("host-0"), "--plan", "network/genesis.json")
+	// A consent to other settings makes a second plan possible.
+	signAgain := []string{"migrate", "sign", "--config", getConfig("host-3"), "--dir", "signed-again", "--bond-amount"}
+	runBinary(t, append(signAgain, "501")...)
+	requireRefusal(t, "the settings that host-3 signed last", "migrate", "--config", getConfig("host-3"), "--plan", "plan.json")
+	runBinary(t, append(signAgain, "500")...)
 	// host-1 and host-2 only share the genesis file, as after a kill that follows its replacement.
 	for _, name := range []string{"host-3", "producer-0", "host-0", "gateway-0", "host-3"} {
 		killUntilComplete(t, "migrate", "--config", getConfig(name), "--plan", "plan.json")

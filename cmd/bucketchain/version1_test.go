@@ -71,11 +71,13 @@ func TestOperatorsMigrateAChainOfVersion1ThatItsReleaseHasStopped(t *testing.T) 
 			"producer" + producerFlag, "checker" + hostFlag, "checker record stop --permanently --dir statements" + hostFlag,
 			"checker record create --accept-double-signing-risk" + hostFlag, "checker record import expected/record.json" + hostFlag,
 			"checker record export" + hostFlag, "producer export --dir export" + producerFlag,
+			"gateway export --data-dir gateway --dir export",
 			"gateway --data-dir gateway --upstreams http://127.0.0.1:1 --genesis-hash " + chain.ID.String(),
 		} {
 			requireRefusal(t, "has protocol version 1", strings.Fields(command)...)
 		}
 		writePlan(t, "expected/statements")
+		requireRefusal(t, "has \"bucketchain producer data", strings.Fields("migrate --plan plan.json --data-dir network/producer-0/data"+hostFlag)...)
 	})
 	for _, configFlag := range []string{producerFlag, hostFlag} {
 		killUntilComplete(t, strings.Fields("migrate --plan plan.json"+configFlag)...)

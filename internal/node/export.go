@@ -60,6 +60,9 @@ func ExportGatewayState(ctx context.Context, configuration *config.Config, optio
 	if _, options.Chain, err = genesis.Load(filepath.Join(path, genesis.FileName)); err != nil {
 		return nil, fmt.Errorf("no gateway has run in the data directory %s (%w)", path, err)
 	}
+	if err := CheckChainVersion(options.Chain); err != nil {
+		return nil, err
+	}
 	options.DataDirectory = os.DirFS(path)
 	p := &process{Member: &Member{Chain: options.Chain}, config: configuration, logger: newLogger(configuration, os.Stderr)}
 	defer func() { err = errors.Join(err, p.closeAll()) }()

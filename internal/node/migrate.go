@@ -52,7 +52,10 @@ func Migrate(configuration *config.Config, role api.Role, plan *protocol.Chain) 
 	}
 	member := &Member{}
 	if role != api.RoleGateway {
-		if member, err = LoadMember(configuration, role); err != nil {
+		if member, err = LoadMember(configuration, role); err == nil && file.Migration == nil {
+			err = member.checkSignedSettings(plan)
+		}
+		if err != nil {
 			return "", err
 		}
 	}
@@ -70,9 +73,11 @@ func Migrate(configuration *config.Config, role api.Role, plan *protocol.Chain) 
 
 // installMigration adds the plan's migration to file at genesisPath, unless the node's data contradicts it.
 func installMigration(dataDirectory string, role api.Role, genesisPath string, file *protocol.Genesis, plan *protocol.Chain) error {
-	directory, err := storage.OpenDirectory(dataDirectory, string(role))
-	if err != nil {
+	directory, err := storage.OpenDirectoryWithoutUpgrade(dataDirectory, string(role))
+	if errors.Is(err, storage.ErrLocked) {
 		return fmt.Errorf("%w; the node must be stopped", err)
+	} else if err != nil {
+		return err
 	}
 	defer directory.Close()
 	stored, err := ReadStoredFinality(dataDirectory, plan)

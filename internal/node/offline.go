@@ -86,7 +86,8 @@ func readFinality(path string, recordFileSystem storage.FileSystem, chain *proto
 }
 
 func readDatabaseFinality(path string, chain *protocol.Chain) (stored StoredFinality, err error) {
-	if err := CheckDataDirectory(path); err != nil {
+	// Opening the database writes to it.
+	if err := cmp.Or(CheckDataDirectory(path), storage.CheckOwner(path)); err != nil {
 		return stored, err
 	}
 	database, err := segmentdb.OpenWithoutMigration(path, slog.Default())
@@ -189,6 +190,9 @@ func ExportState(ctx context.Context, configuration *config.Config, outputDirect
 
 // RestoreState moves a stopped producer forward to the verified state in inputDirectory.
 func RestoreState(ctx context.Context, configuration *config.Config, inputDirectory string) (summary genesis.StateSummary, err error) {
+	if err := storage.CheckOwner(configuration.DataDirectory); err != nil {
+		return summary, err
+	}
 	err = useStoppedLedger(ctx, configuration, func(chain *protocol.Chain, stored *ledger.Ledger) error {
 		if err := restoreEpochHistory(stored.Records.Epochs, inputDirectory); err != nil {
 			return err

@@ -42,6 +42,10 @@ func (p *Producer) predictAnnouncer(certificate *protocol.Certificate) wire.Peer
 }
 
 func (p *Producer) handleOwnCertificate(certificate *protocol.Certificate) {
+	if err := p.Chain.CheckFinalHeader(&certificate.Header); err != nil {
+		p.node.Logger.Error("the pool has voted for a block of another chain version or epoch", "error", err)
+		return
+	}
 	p.tracker.AcceptCertificate(certificate, nil)
 	p.node.Network.Send(&wire.Final{Certificate: *certificate}, p.predictAnnouncer(certificate))
 }
@@ -121,9 +125,9 @@ func (p *Producer) isEarly(instanceID protocol.InstanceID) bool {
 	return instanceID.Height > p.getBase().Height && p.findSession(instanceID) == nil
 }
 
-// acceptSeal takes the seal that a session has combined.
+// acceptSeal takes the seal that a session has combined. Its shares may be from the other side of a migration.
 func (p *Producer) acceptSeal(sealed *protocol.SealedHeader) {
-	if session := p.findSession(p.Chain.GetInstanceID(&sealed.Header)); session != nil {
+	if session := p.findSession(p.Chain.GetInstanceID(&sealed.Header)); session != nil && sealed.Header.IsVersion3 == (session.Epoch.Record != nil) {
 		p.acceptSealOfEpoch(sealed, session.Epoch.Epoch)
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -58,4 +60,35 @@ func (s *Store) migrate() error {
 		}
 	}
 	return cmp.Or(s.database.Write(entries...), s.database.Sync())
+}
+
+// deleteSupersededRecords deletes the fraud proofs and evidence about headers that the migration has superseded.
+// It runs at every start, because earlier builds kept them.
+func (s *Store) deleteSupersededRecords() error {
+	if s.chain.GetMigration() == nil {
+		return nil
+	}
+	for _, record := range slices.Clone(s.index.ordered) {
+		isSuperseded, err := s.isSuperseded(record)
+		if isSuperseded {
+			s.index.remove(record)
+			err = s.database.Write(storage.Entry{Key: makeKey(tableMetadata, record.Sequence)}, storage.Entry{Key: makeKey(tableData, record.Sequence)})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) isSuperseded(record *Metadata) (bool, error) {
+	switch key, kind := makeKey(tableData, record.Sequence), record.Key.Kind; {
+	case kind.IsFraudProof():
+		proof, err := readValue[protocol.FraudProof](s.database, key)
+		return proof != nil && s.chain.IsSuperseded(&proof.Header, proof.GetParent()), err
+	case kind == wire.KindDoubleSeal || kind == wire.KindDoubleVote:
+		evidence, err := readValue[protocol.Evidence](s.database, key)
+		return evidence != nil && (s.chain.IsSuperseded(&evidence.Headers[0].Header, nil) || s.chain.IsSuperseded(&evidence.Headers[1].Header, nil)), err
+	}
+	return false, nil
 }

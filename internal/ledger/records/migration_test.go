@@ -2,9 +2,11 @@ package records
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -59,4 +61,36 @@ func TestMigrationDropsVoidsAndVotesAboveItsLastBlockOnce(t *testing.T) {
 	if _, err := Open(database, network.Migrate(first, time.Hour).Chain, NewArchiveRetention()); !errors.Is(err, ErrConflict) {
 		t.Errorf("a migration that reverts a final block gives error %v, expected ErrConflict", err)
 	}
+}
+
+func TestMigrationDropsOnlyTheAccusationsOfSupersededHeaders(t *testing.T) {
+	network, database := testchain.New(testchain.NewOptions()), storage.NewMemoryDatabase()
+	last := network.BuildBlock(network.GenesisBlock)
+	migrated := network.Migrate(last, time.Hour)
+	// requireHeights opens the store with the chain of signers, and then stores accusations of two children of each parent.
+	requireHeights := func(signers *testchain.Network, expected []uint64, parents ...*testchain.Block) {
+		t.Helper()
+		store, err := Open(database, signers.Chain, NewArchiveRetention())
+		if err != nil {
+			t.Fatal(err)
+		}
+		var heights []uint64
+		for _, record := range store.ListRecords(0, 100, wire.KindSealedFraud, wire.KindDoubleSeal) {
+			heights = append(heights, record.Key.Height)
+		}
+		if !slices.Equal(heights, expected) {
+			t.Errorf("the accusations have the heights %v, expected %v", heights, expected)
+		}
+		for _, parent := range parents {
+			first, second := signers.BuildBlock(parent), signers.BuildBlock(parent, signers.NewTransfer(0, 1, 1, 0))
+			_, proofErr := store.PutFraudProof(second.BuildFraudProof(0), &protocol.FraudError{})
+			_, evidenceErr := store.PutEvidence(&protocol.Evidence{Kind: protocol.EvidenceDoubleSeal, Headers: [2]protocol.SealedHeader{*first.Sealed, *second.Sealed}})
+			if err := errors.Join(proofErr, evidenceErr); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	requireHeights(network, nil, network.GenesisBlock, last)
+	requireHeights(migrated, []uint64{1, 1}, last)
+	requireHeights(migrated, []uint64{1, 1, 2, 2})
 }

@@ -74,7 +74,7 @@ func OpenWithRandom(database storage.Database, chain *protocol.Chain, retention 
 		return nil, err
 	}
 	startSession := func(store *Store) error { return store.startSession(random) }
-	return loadStore(database, chain, retention, (*Store).upgradeFormat, (*Store).loadLatestCertificate, (*Store).loadIndex, startSession, (*Store).migrate)
+	return loadStore(database, chain, retention, (*Store).upgradeFormat, (*Store).loadLatestCertificate, (*Store).loadIndex, startSession, (*Store).migrate, (*Store).deleteSupersededRecords)
 }
 
 // OpenForReading returns a store that supports only lookups of certificates and records. It converts nothing.

@@ -89,3 +89,20 @@ func TestVerifiedVoteOutsideThePoolOfAFalseNumberIsIgnored(t *testing.T) {
 		t.Fatalf("the detector has %d headers, expected 0", len(headers))
 	}
 }
+
+func TestProofOfASupersededHeaderIsIgnoredAndMutesNobody(t *testing.T) {
+	c, last := newCluster(t, 1, 10), keys.BuildBlock(keys.GenesisBlock)
+	proof := keys.BuildEditedBlock(last, testchain.Edits{PayloadBytes: func(int, []byte) []byte { return make([]byte, 10) }}).BuildFraudProof(0)
+	if _, err := c.nodes[1].SubmitFraudProof(proof); err != nil {
+		t.Fatal(err)
+	}
+	c.cutPower(0)
+	c.chain = keys.Migrate(last, time.Hour).Chain
+	migrated := c.startNode(0, storage.NewMemoryDatabase())
+	c.scheduler.RunFor(time.Minute)
+	for peer := range wire.Peer(len(c.nodes)) {
+		if count := countRecords(migrated, wire.KindSealedFraud); count != 0 || migrated.isMuted(peer) {
+			t.Fatalf("the node has %d proofs, and isMuted(%d) is %t, expected 0 and false", count, peer, migrated.isMuted(peer))
+		}
+	}
+}

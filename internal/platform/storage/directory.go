@@ -36,11 +36,23 @@ type Directory struct {
 
 // OpenDirectory creates the directory at path if needed, locks it until Close or process exit, and checks that
 // its format file has the role, such as "producer" or "checker". It raises an earlier version to the current one.
-func OpenDirectory(path, role string) (*Directory, error) {
+func OpenDirectory(path, role string) (*Directory, error) { return openDirectory(path, role, true) }
+
+// OpenDirectoryWithoutUpgrade is OpenDirectory that leaves the format file unchanged, so that an earlier release can still open the directory.
+func OpenDirectoryWithoutUpgrade(path, role string) (*Directory, error) {
+	return openDirectory(path, role, false)
+}
+
+func openDirectory(path, role string, raisesVersion bool) (*Directory, error) {
 	if err := durablefile.CreateDirectory(path, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	directory := &Directory{path: path, lock: flock.New(filepath.Join(path, lockFileName))}
+	// A node may start as root in another user's empty volume. ErrLocked precedes ErrOwner, unless locking would create a file.
+	ownerErr := checkOwnerOf(path, formatFileName)
+	if _, err := os.Stat(directory.lock.Path()); err != nil && ownerErr != nil {
+		return nil, ownerErr
+	}
 	isLocked, err := directory.lock.TryLock()
 	if err != nil {
 		return nil, fmt.Errorf("lock data directory %s: %w", path, err)
@@ -48,7 +60,10 @@ func OpenDirectory(path, role string) (*Directory, error) {
 	if !isLocked {
 		return nil, fmt.Errorf("%w: %s", ErrLocked, path)
 	}
-	if err := directory.checkFormat(role); err != nil {
+	if err = ownerErr; err == nil {
+		err = directory.checkFormat(role, raisesVersion)
+	}
+	if err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
 	return directory, nil
@@ -61,10 +76,13 @@ func describeFormat(role string, version int) string {
 	return fmt.Sprintf("bucketchain %s data, version %d", role, version)
 }
 
-func (d *Directory) checkFormat(role string) error {
+func (d *Directory) checkFormat(role string, raisesVersion bool) error {
 	content, err := d.ReadFile(formatFileName)
 	found, expected := strings.TrimSpace(string(content)), describeFormat(role, formatVersion)
 	if errors.Is(err, fs.ErrNotExist) || found == describeFormat(role, 1) || found == describeFormat(role, 2) {
+		if !raisesVersion {
+			return nil
+		}
 		file, err := replaceFile(d, formatFileName, []byte(expected+"\n"))
 		if err != nil {
 			return err

@@ -210,7 +210,13 @@ func checkFormatIsRaised(t *testing.T, version string) {
 	if _, err := OpenDirectory(path, "producer"); !errors.Is(err, ErrFormat) {
 		t.Fatalf("open with another role: error = %v, expected ErrFormat", err)
 	}
-	directory, err := OpenDirectory(path, "gateway")
+	directory, err := OpenDirectoryWithoutUpgrade(path, "gateway")
+	requireNoError(t, err)
+	requireNoError(t, directory.Close())
+	if content, err := os.ReadFile(formatPath); string(content) != "bucketchain gateway data, version "+version+"\n" {
+		t.Errorf("the format file has %q and the error is %v, expected version %s", content, err, version)
+	}
+	directory, err = OpenDirectory(path, "gateway")
 	requireNoError(t, err)
 	requireNoError(t, directory.Close())
 	if content, err := os.ReadFile(formatPath); string(content) != "bucketchain gateway data, version 3\n" {

@@ -77,7 +77,7 @@ func newMigrateSignCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sign",
 		Short: "Sign the settings of protocol version 3 with a producer's or host's keys",
-		Long:  "Write NAME.consent.json. Every operator passes the same settings. The node may be running, and the signature alone changes nothing.",
+		Long:  "Write NAME.consent.json. Every operator passes the same settings. The node may be running. It later refuses a plan without the settings that it signed last.",
 		Args:  cobra.NoArgs,
 	}
 	output, flags := NewOutput(command), NewConfigFlags(command)
@@ -106,7 +106,11 @@ func newMigrateSignCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		path, err := migration.SignConsent(member, settings).Save(*outputDirectory)
+		consent, err := migration.SignConsent(member, settings)
+		if err != nil {
+			return err
+		}
+		path, err := consent.Save(*outputDirectory)
 		if err != nil {
 			return err
 		}

@@ -36,6 +36,9 @@ func addRecordAction(command *cobra.Command, action func(*node.Member, *storage.
 		if err := node.CheckDataDirectory(configuration.DataDirectory); err != nil && !command.Flags().Changed("data-dir") {
 			return fmt.Errorf("%w; pass the host's directory as --data-dir, which under systemd is /var/lib/bucketchain/checker", err)
 		}
+		if err := storage.CheckOwner(configuration.DataDirectory); err != nil {
+			return err
+		}
 		directory, err := storage.OpenDirectory(configuration.DataDirectory, string(api.RoleChecker))
 		if err != nil {
 			return err
@@ -44,6 +47,16 @@ func addRecordAction(command *cobra.Command, action func(*node.Member, *storage.
 		return action(member, directory)
 	}
 	return command
+}
+
+// requireConfirmation refuses command before it opens the data directory, which converts that of an earlier release.
+func requireConfirmation(command *cobra.Command, isConfirmed *bool, message string) {
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if !*isConfirmed {
+			return errors.New(message)
+		}
+		return nil
+	}
 }
 
 func newRecordExportCommand() *cobra.Command {
@@ -91,10 +104,8 @@ toward the 30% of dishonest stake until the next block is final.`,
 		Args: cobra.NoArgs,
 	}
 	isConfirmed := command.Flags().Bool("accept-double-signing-risk", false, "confirm that finality has halted and that no copy of the record exists")
+	requireConfirmation(command, isConfirmed, "an empty record may let this host sign twice at one height; read --help, then pass --accept-double-signing-risk")
 	return addRecordAction(command, func(member *node.Member, directory *storage.Directory) error {
-		if !*isConfirmed {
-			return errors.New("an empty record may let this host sign twice at one height; read --help, then pass --accept-double-signing-risk")
-		}
 		if err := signer.ForceCreateRecord(directory, member.Chain, member.Keys.NodeKey.PublicKey()); err != nil {
 			return err
 		}

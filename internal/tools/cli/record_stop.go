@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
@@ -29,10 +28,8 @@ then hold the number too, and return it if this machine is lost.`,
 	number := flags.Uint64("number", 0, "the last number (default: the highest that the host has voted on or seen final)")
 	isConfirmed := flags.Bool("permanently", false, "confirm that the operators have agreed on a migration or a successor")
 	requireFlags(command, "dir")
+	requireConfirmation(command, isConfirmed, "a stop statement cannot be withdrawn; read --help, then pass --permanently")
 	return addRecordAction(command, func(member *node.Member, directory *storage.Directory) error {
-		if !*isConfirmed {
-			return errors.New("a stop statement cannot be withdrawn; read --help, then pass --permanently")
-		}
 		if !flags.Changed("number") {
 			number = nil
 		}

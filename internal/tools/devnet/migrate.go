@@ -132,7 +132,11 @@ func (n *Network) signConsents(epochs genesis.EpochOptions) error {
 		if err != nil {
 			return err
 		}
-		if _, err = migration.SignConsent(member, settings).Save(temporaryPath); err != nil {
+		consent, err := migration.SignConsent(member, settings)
+		if err != nil {
+			return err
+		}
+		if _, err = consent.Save(temporaryPath); err != nil {
 			return err
 		}
 		return node.CheckDataDirectory(configuration.DataDirectory)

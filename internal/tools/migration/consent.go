@@ -43,14 +43,18 @@ func CheckChain(chain *protocol.Chain) error {
 }
 
 // SignConsent signs valid settings with the keys of member. The signature restricts no vote, so the node may be running.
-func SignConsent(member *node.Member, settings *protocol.EpochSettings) *Consent {
+// The member then refuses a plan with other settings.
+func SignConsent(member *node.Member, settings *protocol.EpochSettings) (*Consent, error) {
+	if err := member.SaveSignedSettings(member.Chain.NewFirstConfiguration(settings).Hash()); err != nil {
+		return nil, err
+	}
 	consent, message := &Consent{Format: consentFormat, ChainID: member.Chain.ID, NodeName: member.Keys.Name, Settings: *settings}, buildMessage(member.Chain, settings)
 	if member.Keys.Role == api.RoleProducer {
 		consent.Signature = member.Keys.SealShare.Sign(message)
 	} else {
 		consent.Signature = member.GetKeyring().Keys.Sign(message, member.Chain.GetGenesisEpoch().AppendCheckers(nil, member.Index))
 	}
-	return consent
+	return consent, nil
 }
 
 // Save writes NAME.consent.json in directory, and returns its path.
