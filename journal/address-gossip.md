@@ -32,4 +32,5 @@ Within 6 s all 9 remaining leaves had attached to the new hosts, and 6 more bloc
 - Nobody checks that an address is reachable. Dishonest bonds can fill a small mesh with dead addresses. Leaves then have their producers and their pinned host.
 - The mesh and the host's leaves send TLS handshakes to an announced address, also if it is private or a third party's. At first each leaf sent 2.7 a second for good, so one bond in a mesh of 20 directed about 15,000 a second at any target (computed, for 20,000 leaves).
   Until the node has proved its key there, the interval now doubles up to 1 to 2 minutes. Leaves then find a host that was absent up to that much later.
+  [A later fix](bugs/announced-addresses.md) refuses private addresses, and raises that limit to a day.
 - Each change of the mesh costs a mesh host about 0.1 s at 20,000 hosts, by the count of 19 million hashes. Changes apply together, once in 4 s at that size.

@@ -39,6 +39,8 @@ type Options struct {
 	Network    wire.Network
 	// Overlay is nil without leaves. Otherwise Network must be a router.Router.
 	Overlay *membership.Overlay
+	// IsRefused is transport.Network.IsRefused. It may be nil.
+	IsRefused func() bool
 	// FileSystem holds the signing record.
 	FileSystem storage.FileSystem
 	// Database holds verified buckets and the inputs of votes under the key prefix 'c'.

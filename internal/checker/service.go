@@ -40,6 +40,8 @@ func (h *Host) getNotReadyReason(height uint64) string {
 		return fmt.Sprintf("signing has stopped: the host's stop statement ends the chain at number %d", *lastNumber)
 	case h.describePoolAbsence() != "":
 		return h.describePoolAbsence()
+	case h.options.IsRefused != nil && h.options.IsRefused():
+		return fmt.Sprintf("other nodes refuse this host's key, so its bonds may have left the pool after epoch %d; 'bucketchain stake status' shows them", h.environment.Chain.GetLatestEpoch().Index)
 	case h.recovery.IsRecovering():
 		return h.recovery.GetNotReadyReason()
 	}

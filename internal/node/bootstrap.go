@@ -82,7 +82,7 @@ func (s genesisSource) fetchGenesis(ctx context.Context, path string, hash proto
 // loadAddressBook reads peers_file. A leaf with seeds instead refreshes the copy in its data directory.
 func (p *process) loadAddressBook(ctx context.Context) (*config.AddressBook, error) {
 	storedPath := p.directory.GetPath(config.PeersFileName)
-	if p.role != api.RoleChecker || len(p.config.Leaf.Seeds) == 0 {
+	if !p.usesSeeds() {
 		return config.LoadAddressBook(selectFile(p.config.PeersFile, storedPath), p.Chain)
 	}
 	stored, err := config.LoadAddressBook(selectFile(storedPath, p.config.PeersFile), p.Chain)
@@ -97,3 +97,5 @@ func (p *process) loadAddressBook(ctx context.Context) (*config.AddressBook, err
 	}
 	return book, book.Save(storedPath)
 }
+
+func (p *process) usesSeeds() bool { return p.role == api.RoleChecker && len(p.config.Leaf.Seeds) > 0 }

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math/rand/v2"
 	"sync"
 
@@ -11,10 +12,11 @@ import (
 	"github.com/sitarapay/bucketchain/internal/p2p/router"
 	"github.com/sitarapay/bucketchain/internal/p2p/transport"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/iprange"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// openMesh sets getAddressBook, announcements, network, overlay and router, and returns the count of file descriptors that the mesh needs.
+// openMesh sets getAddressBook, announcements, network, isRefused, overlay and router, and returns the count of file descriptors that the mesh needs.
 func (p *process) openMesh(ctx context.Context) (socketCount int, err error) {
 	book, err := p.loadAddressBook(ctx)
 	if err != nil {
@@ -24,7 +26,9 @@ func (p *process) openMesh(ctx context.Context) (socketCount int, err error) {
 	listed, pinnedHosts := book.Resolve(p.Directory)
 	isListed := func(peer wire.Peer) bool { return listed[p.Directory.GetMember(peer).Key] != "" }
 	p.announcements = p.openAddressGossip(isListed)
-	options.Addresses, options.GetAnnouncedAddress = listed, p.announcements.GetAddress
+	if err := p.setAddresses(&options, book, listed); err != nil {
+		return 0, err
+	}
 	options.Overlay = p.Directory.NewOpenOverlay(isListed, func(peer wire.Peer) bool { return p.announcements.GetAddress(p.Directory.GetMember(peer).Key) != "" }, pinnedHosts)
 	if p.overlay = options.Overlay; p.isLeaf() {
 		var names []string
@@ -42,7 +46,7 @@ func (p *process) openMesh(ctx context.Context) (socketCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	p.network, p.getAddressBook = mesh, p.followAddressBook(book, listed)
+	p.network, p.isRefused, p.getAddressBook = mesh, mesh.IsRefused, p.followAddressBook(book, options.GetAnnouncedAddress)
 	if p.overlay != nil {
 		p.router = router.New(router.Options{
 			Chain: p.Chain, Directory: p.Directory, Self: p.getPeer(), Key: p.Keys.NodeKey, Overlay: p.overlay, Loop: p.loop,
@@ -53,8 +57,21 @@ func (p *process) openMesh(ctx context.Context) (socketCount int, err error) {
 	return mesh.CountSockets(), nil
 }
 
+// setAddresses sets which addresses the mesh dials. A seed takes those of later producers from their announcements, so they count as announced.
+func (p *process) setAddresses(options *transport.Config, book *config.AddressBook, listed map[protocol.PublicKey]string) (err error) {
+	options.Addresses = maps.Clone(listed)
+	if p.usesSeeds() {
+		maps.DeleteFunc(options.Addresses, func(key protocol.PublicKey, address string) bool { return book.LaterProducers[key] == address })
+	}
+	options.GetAnnouncedAddress = func(key protocol.PublicKey) string { return cmp.Or(p.announcements.GetAddress(key), listed[key]) }
+	if options.AllowedRanges, err = p.config.ParseAllowedRanges(); p.Chain.IsTestNetwork {
+		options.AllowedRanges = iprange.All
+	}
+	return err
+}
+
 // followAddressBook returns the getter of the served book, whose result is the same pointer until the overlay changes.
-func (p *process) followAddressBook(book *config.AddressBook, listed map[protocol.PublicKey]string) func() *api.AddressBook {
+func (p *process) followAddressBook(book *config.AddressBook, getAddress func(protocol.PublicKey) string) func() *api.AddressBook {
 	var mutex sync.Mutex
 	var served *config.AddressBook
 	var servedRevision uint64
@@ -62,9 +79,7 @@ func (p *process) followAddressBook(book *config.AddressBook, listed map[protoco
 		mutex.Lock()
 		defer mutex.Unlock()
 		if revision := p.overlay.GetRevision(); served == nil || revision != servedRevision {
-			served, servedRevision = book.ForCurrentMembers(p.Directory, func(key protocol.PublicKey) string {
-				return cmp.Or(p.announcements.GetAddress(key), listed[key])
-			}), revision
+			served, servedRevision = book.ForCurrentMembers(p.Directory, getAddress), revision
 		}
 		return (*api.AddressBook)(served)
 	}

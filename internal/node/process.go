@@ -51,6 +51,8 @@ type process struct {
 	records     *records.Store
 	loop        *eventloop.Runner
 	network     network
+	// isRefused is transport.Network.IsRefused, or nil on a gateway.
+	isRefused func() bool
 	// overlay and router are nil on a gateway, and without leaves.
 	overlay  *membership.Overlay
 	router   *router.Router

@@ -108,7 +108,7 @@ func (p *process) newHost(random *rand.Rand) (stateMachine, httpserver.Options, 
 		Chain: p.Chain, Directory: p.Directory, Index: p.Index, NodeKey: p.Keys.NodeKey, Keys: keyring.Keys, KeyIndexes: keyring.Indexes,
 		Loop: p.loop, Network: p.getRoleNetwork(), Overlay: p.overlay, FileSystem: p.directory, Database: p.database, Records: p.records,
 		Logger: p.logger, Metrics: p.registry, Random: random, OnFatal: p.stop, Settings: p.config.Checker,
-		WorkerCount: runtime.GOMAXPROCS(0),
+		WorkerCount: runtime.GOMAXPROCS(0), IsRefused: p.isRefused,
 	}
 	if p.hooks.EditCheckerOptions != nil {
 		p.hooks.EditCheckerOptions(&options)

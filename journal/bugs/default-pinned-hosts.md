@@ -15,14 +15,8 @@ of its predecessor, which lose only that one. Any other leaf loses at most the s
 ## Cost
 
 An address book without `pinned` gets other pinned hosts at the upgrade, and its leaves other uplinks. All nodes upgrade together for mesh protocol 3, and each computes the same result.
-A book with `pinned` is not affected. A network whose mesh hosts miss a class has fewer than four default pinned hosts,
-as `TestKnownBugMeshHostsOfOneClassYieldOneDefaultPinnedHost` shows. A substitute from another class would bring the first bug back: its promotion removes an ordinary uplink of leaves that also lose their pinned one.
-
-A substitute that stays an ordinary uplink avoids that for one empty class. Several empty classes need distinct substitutes. If they are taken in rank order, one removal shifts the later ones, and a leaf can lose
-both the removed host and its pinned one. If each class ranks them alone, two can choose the same host. Neither is built; `pinned` gives such a network its four hosts.
-
-With at most four unpinned mesh hosts, the pinned host fills two positions of a leaf, which then has 7 distinct uplinks although more exist. `TestKnownBugPinnedHostFillsTwoUplinkPositions` shows it.
-Adding that host can replace two producers, with or without `pinned`. Skipping it among the first seven positions is a small change, but it gives leaves of existing address books another uplink, on which old and new nodes would disagree during an upgrade.
+A book with `pinned` is not affected.
+Empty classes and repeated uplinks were [fixed later](uplinks-of-small-meshes.md).
 
 ## Rejected
 

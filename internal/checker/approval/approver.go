@@ -37,6 +37,8 @@ type Approver struct {
 	Options
 	// isolatedTime is the last value of Loop.Elapsed at which the host had no connection to another host, or started.
 	isolatedTime time.Duration
+	// startTime and nextWarningTime are values of Loop.Elapsed.
+	startTime, nextWarningTime time.Duration
 	// heartbeatEpochIndex is the last epoch whose suspicions the host has answered.
 	heartbeatEpochIndex uint64
 	// answers holds the signature of each producer's latest approved update.
@@ -47,15 +49,17 @@ type Approver struct {
 // New returns the approver of a host that has just started.
 func New(options Options) *Approver {
 	return &Approver{
-		Options: options, isolatedTime: options.Loop.Elapsed(), answers: map[wire.Peer]*pool.SignedAnswer{},
+		Options: options, startTime: options.Loop.Elapsed(), isolatedTime: options.Loop.Elapsed(), answers: map[wire.Peer]*pool.SignedAnswer{},
 		approvalCount: options.NewCounter("approved_updates", "Updates of the bond table that this host has signed."),
 	}
 }
 
 // Tick sends the heartbeats that are due, and follows whether the host can hear other hosts. Producers alone might relay no notice.
+// A mesh host outside the pool may have stopped, so no connection to it is required.
 func (a *Approver) Tick() {
 	a.sendHeartbeats()
-	isOnlyMeshHost := !slices.ContainsFunc(a.NeighborHosts, func(peer wire.Peer) bool { return peer != a.Self && !a.Overlay.IsLeaf(peer) })
+	epoch := a.GetCurrentEpoch()
+	isOnlyMeshHost := !slices.ContainsFunc(a.NeighborHosts, func(peer wire.Peer) bool { return peer != a.Self && !a.Overlay.IsLeaf(peer) && epoch.IsHost(peer) })
 	if !isOnlyMeshHost && !slices.ContainsFunc(a.NeighborHosts, a.Network.IsConnected) {
 		a.isolatedTime = a.Loop.Elapsed()
 	}
@@ -71,7 +75,12 @@ func (a *Approver) HandleProposal(sender wire.Peer, update *protocol.Update, rou
 	// The clock is read on arrival, so that the duration of the check does not count.
 	gracePeriod, arrivalTime := configuration.GetGracePeriod(), a.Loop.Elapsed()
 	isTimely := a.Loop.Now().Sub(time.UnixMilli(int64(update.TimestampMS))).Abs() <= gracePeriod
-	isInformed := arrivalTime >= a.isolatedTime+connectedPeriodCount*gracePeriod
+	// Only an update removes dead mesh hosts, so one that is an epoch duration overdue needs no connection to a host.
+	isOverdue, connectTime := update.TimestampMS >= a.Chain.GetLatestEpoch().Record.TimestampMS+2*configuration.EpochDurationMS, a.isolatedTime
+	if isOverdue {
+		connectTime = a.startTime
+	}
+	isInformed := arrivalTime >= connectTime+connectedPeriodCount*gracePeriod
 	a.Epochs.CheckUpdate(sender, update, func(hash protocol.Hash) {
 		message := protocol.BuildApprovalMessage(a.Chain.ID, hash)
 		if answer := a.answers[sender]; answer != nil && bytes.Equal(answer.Message, message) {
@@ -84,6 +93,13 @@ func (a *Approver) HandleProposal(sender wire.Peer, update *protocol.Update, rou
 				a.SendSignature(a.answers[sender], sender, route)
 				a.approvalCount.Inc()
 			})
+		} else if arrivalTime >= a.nextWarningTime {
+			a.nextWarningTime = arrivalTime + gracePeriod
+			reason := "this host has been running or connected to other hosts for under two grace periods"
+			if !isTimely {
+				reason = "its timestamp is over a grace period from this host's clock"
+			}
+			a.Logger.Warn("not approving an update", "producer", a.Directory.GetMember(sender).Name, "reason", reason, "grace_period", gracePeriod)
 		}
 	})
 }

@@ -161,3 +161,32 @@ func TestHostApprovesOnlyATimelyUpdateThatMatchesItsNotices(t *testing.T) {
 		})
 	}
 }
+
+func TestHostWithoutAHostConnectionApprovesOnceNoneIsExpectedOrTheUpdateIsOverdue(t *testing.T) {
+	history := newHistory()
+	duration := history.Chain.GetLatestEpoch().Configuration.EpochDurationMS
+	for name, test := range map[string]struct {
+		// The only mesh neighbor is the waiting bond's host, unless isNeighborInPool is set.
+		isNeighborInPool bool
+		overdueMS        uint64
+		expectedCount    int
+	}{
+		"dead host of the pool":                 {true, duration - 1, 0},
+		"dead host of the pool, overdue update": {true, duration, 1},
+		"dead host outside the pool":            {false, 0, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, update := newHost(t, history, func(protocol.BLSKey) bool { return false }), history.NewUpdate()
+			if h.NeighborHosts = []wire.Peer{self, h.Hosts[len(h.Hosts)-1]}; test.isNeighborInPool {
+				h.NeighborHosts[1] = self + 1
+			}
+			h.Tick()
+			update.TimestampMS += test.overdueMS
+			h.loop.ClockOffset = time.UnixMilli(int64(update.TimestampMS)).Sub(h.scheduler.Now())
+			h.HandleProposal(0, update, wire.DirectRoute)
+			if h.scheduler.RunFor(time.Minute); h.signatureCount != test.expectedCount {
+				t.Fatalf("the host made %d signatures, expected %d", h.signatureCount, test.expectedCount)
+			}
+		})
+	}
+}

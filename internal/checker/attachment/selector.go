@@ -78,8 +78,12 @@ func (s *selector) updateCandidates() {
 		return
 	}
 	s.epoch, s.revision, s.candidates = epoch, revision, nil
-	// The last uplink is pinned. It may serve every leaf, and must stay independent of the block path.
-	for _, peer := range s.Overlay.GetUplinks(s.Self)[membership.ProducerUplinkCount : membership.UplinkCount-1] {
+	// The last uplink is pinned. It may serve every leaf, and must stay independent of the block path unless it is the only mesh host.
+	uplinks, end := s.Overlay.GetUplinks(s.Self), membership.UplinkCount-1
+	if s.Directory.IsProducer(uplinks[membership.ProducerUplinkCount]) {
+		end++
+	}
+	for _, peer := range uplinks[membership.ProducerUplinkCount:end] {
 		if !epoch.IsHost(s.Self) || !epoch.IsHost(peer) || s.findCandidate(peer) != nil {
 			continue
 		}

@@ -206,9 +206,13 @@ func (e *Environment) IsReachable(peer wire.Peer) bool {
 	return peer != e.Self && (e.Overlay.IsLeaf(peer) || e.Overlay.IsLeaf(e.Self)) || e.Network.IsConnected(peer)
 }
 
-// SampleHosts returns up to count random connected hosts.
+// SampleHosts returns up to count random connected hosts. A leaf without a connected uplink may have links to other mesh hosts.
 func (e *Environment) SampleHosts(count int) []wire.Peer {
-	return wire.SamplePeers(e.Network.IsConnected, e.Random, e.NeighborHosts, count)
+	hosts := e.NeighborHosts
+	if e.Overlay.IsLeaf(e.Self) && !slices.ContainsFunc(e.Overlay.GetUplinks(e.Self)[:], e.Network.IsConnected) {
+		hosts = slices.Concat(e.Overlay.ListPinnedHosts(), e.Overlay.ListUnpinnedHosts())
+	}
+	return wire.SamplePeers(e.Network.IsConnected, e.Random, hosts, count)
 }
 
 // NewCounter registers the counter MetricPrefix + name + "_total".

@@ -25,7 +25,7 @@ const (
 const MaxSmallLeafCount = 512
 
 // If the address book pins no host, the hosts form defaultPinnedCount classes by their node ID, and one mesh
-// host of each is pinned. With 30% dishonest, all are in 1 network of 120.
+// host of each is pinned, or one of another class if it has none. With 30% dishonest, all are in 1 network of 120.
 const defaultPinnedCount = 4
 
 // Overlay.GetMaxRetryDelay is retryDelayPerLeaf for each leaf, within the other two.
@@ -59,6 +59,8 @@ type layout struct {
 	uplinks *wire.PeerTable[atomic.Pointer[[UplinkCount]wire.Peer]]
 
 	producers, unpinnedHosts, pinnedHosts []wire.Peer
+	// epochProducers holds the elements of producers in the latest epoch, and in the one before it. One of the two is running.
+	epochProducers [ProducerUplinkCount][]wire.Peer
 }
 
 // NewOverlay makes a leaf of each host without an address. It ignores the elements of pinnedHosts that are not mesh hosts.
@@ -98,7 +100,8 @@ func (o *Overlay) updateLayout(isForced bool) *layout {
 	l := o.computeLayout(r)
 	if previous != nil {
 		l.revision = previous.revision + 1
-		if slices.Equal(l.producers, previous.producers) && slices.Equal(l.unpinnedHosts, previous.unpinnedHosts) && slices.Equal(l.pinnedHosts, previous.pinnedHosts) {
+		if slices.Equal(l.producers, previous.producers) && slices.Equal(l.unpinnedHosts, previous.unpinnedHosts) && slices.Equal(l.pinnedHosts, previous.pinnedHosts) &&
+			slices.EqualFunc(l.epochProducers[:], previous.epochProducers[:], slices.Equal) {
 			l.uplinks = previous.uplinks
 		}
 	}
@@ -133,6 +136,10 @@ func (o *Overlay) computeLayout(r *roster) *layout {
 	for _, peers := range [][]wire.Peer{l.producers, l.unpinnedHosts, l.pinnedHosts} {
 		slices.SortFunc(peers, func(left, right wire.Peer) int { return cmp.Compare(l.getNodeID(left), l.getNodeID(right)) })
 	}
+	for age := range l.epochProducers {
+		epoch := r.epochs[max(len(r.epochs)-1-age, 0)]
+		l.epochProducers[age] = slices.DeleteFunc(slices.Clone(l.producers), func(peer wire.Peer) bool { return !epoch.IsProducer(peer) })
+	}
 	if len(l.pinnedHosts) == 0 {
 		l.pinDefaultHosts(chain, o.isListed)
 	}
@@ -155,13 +162,23 @@ func (l *layout) pinDefaultHosts(chain *protocol.Chain, isListed func(wire.Peer)
 		class := (l.getNodeID(host) - uint32(len(genesis.Producers))) % defaultPinnedCount
 		classes[class] = append(classes[class], host)
 	}
-	for class, hosts := range classes {
+	isPinned := func(host wire.Peer) bool { return slices.Contains(l.pinnedHosts, host) }
+	pinBestHost := func(class int, seed uint64, hosts []wire.Peer) {
 		if len(hosts) > 0 {
-			pinned := l.rankPeers(genesis.peers[0], hosts)[0]
+			pinned := l.rankPeers(seed, hosts)[0]
 			l.pinnedHosts, l.seeds[pinned] = append(l.pinnedHosts, pinned), computeSeed(chain, []byte{byte(class)})
 		}
 	}
-	l.unpinnedHosts = slices.DeleteFunc(l.unpinnedHosts, func(host wire.Peer) bool { return slices.Contains(l.pinnedHosts, host) })
+	for class, hosts := range classes {
+		pinBestHost(class, l.seeds[genesis.peers[0]], hosts)
+	}
+	// Each empty class ranks the remaining hosts by its own seed, so that a removal rarely moves another class's substitute.
+	for class, hosts := range classes {
+		if len(hosts) == 0 {
+			pinBestHost(class, computeSeed(chain, []byte{byte(class)}), slices.DeleteFunc(slices.Concat(classes[:]...), isPinned))
+		}
+	}
+	l.unpinnedHosts = slices.DeleteFunc(l.unpinnedHosts, isPinned)
 }
 
 // computeSeed includes the chain ID, which depends on every founder's key, so no founder can choose a key to become the uplink of a given leaf.
@@ -215,10 +232,13 @@ func (o *Overlay) GetUplinks(leaf wire.Peer) *[UplinkCount]wire.Peer {
 	if uplinks := cached.Load(); uplinks != nil {
 		return uplinks
 	}
-	producers := l.rankPeers(leaf, l.producers)
+	producers := l.rankProducers(l.seeds[leaf])
 	split := min(len(producers), ProducerUplinkCount)
-	pinned := l.rankPeers(leaf, l.pinnedHosts)
-	candidates := slices.Concat(producers[:split], l.rankPeers(leaf, l.unpinnedHosts), pinned, producers[split:])
+	pinned := l.rankPeers(l.seeds[leaf], l.pinnedHosts)
+	candidates := slices.Concat(producers[:split], l.rankPeers(l.seeds[leaf], l.unpinnedHosts), pinned, producers[split:])
+	if len(pinned) > 0 && len(candidates) >= UplinkCount {
+		candidates = slices.DeleteFunc(candidates, func(peer wire.Peer) bool { return peer == pinned[0] })
+	}
 	if len(candidates) == 0 { // The address book has no admitted node, so no uplink will connect.
 		candidates = l.roster.producers
 	}
@@ -233,13 +253,31 @@ func (o *Overlay) GetUplinks(leaf wire.Peer) *[UplinkCount]wire.Peer {
 	return uplinks
 }
 
-// rankPeers returns the UplinkCount candidates with the highest rendezvous hashes for leaf, in descending order.
+// rankProducers is rankPeers for the producers, but starts with one of each of epochProducers. Replaced producers stay
+// admitted for two epochs after they may stop.
+func (l *layout) rankProducers(seed uint64) (ranked []wire.Peer) {
+	isNew := func(peer wire.Peer) bool { return !slices.Contains(ranked, peer) }
+	for _, producers := range l.epochProducers {
+		best := l.rankPeers(seed, producers)
+		if index := slices.IndexFunc(best, isNew); index >= 0 {
+			ranked = append(ranked, best[index])
+		}
+	}
+	for _, peer := range l.rankPeers(seed, l.producers) {
+		if isNew(peer) {
+			ranked = append(ranked, peer)
+		}
+	}
+	return ranked
+}
+
+// rankPeers returns the UplinkCount candidates with the highest rendezvous hashes for seed, in descending order.
 // So a change to the address book moves only the connections of the nodes that it adds or removes.
-func (l *layout) rankPeers(leaf wire.Peer, candidates []wire.Peer) []wire.Peer {
+func (l *layout) rankPeers(seed uint64, candidates []wire.Peer) []wire.Peer {
 	var ranked []wire.Peer
 	var scores []uint64
 	for _, candidate := range candidates {
-		score, index := rand.NewPCG(l.seeds[leaf], l.seeds[candidate]).Uint64(), len(scores)
+		score, index := rand.NewPCG(seed, l.seeds[candidate]).Uint64(), len(scores)
 		for index > 0 && scores[index-1] < score {
 			index--
 		}

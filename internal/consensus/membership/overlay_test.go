@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -79,9 +80,7 @@ func TestRemovingAMeshHostChangesOneUplinkWithDefaultPinnedHosts(t *testing.T) {
 			smaller := NewChainDirectory(chain).NewOverlay(func(peer wire.Peer) bool { return peer < firstLeaf && peer != removed }, nil)
 			for leaf := firstLeaf; leaf < firstLeaf+leafCount; leaf++ {
 				before, after := overlay.GetUplinks(leaf), smaller.GetUplinks(leaf)
-				// A pinned host that is two uplinks of a leaf, for lack of other mesh hosts, can replace two producers.
-				hasDuplicate := slices.Index(before[:], before[UplinkCount-1]) < UplinkCount-1
-				if countMissingUplinks(before, after) > 1 || !hasDuplicate && countMissingUplinks(after, before) > 1 {
+				if countMissingUplinks(before, after) > 1 || countMissingUplinks(after, before) > 1 {
 					t.Fatalf("without host %d of %d mesh hosts, the uplinks of leaf %d change from %v to %v", removed, firstLeaf-firstHost, leaf, before, after)
 				}
 			}
@@ -93,4 +92,51 @@ func TestRemovingAMeshHostChangesOneUplinkWithDefaultPinnedHosts(t *testing.T) {
 func countMissingUplinks(first, second *[UplinkCount]wire.Peer) int {
 	distinct := slices.Compact(slices.Sorted(slices.Values(first[:])))
 	return len(slices.DeleteFunc(distinct, func(uplink wire.Peer) bool { return slices.Contains(second[:], uplink) }))
+}
+
+func TestFourMeshHostsArePinnedWhateverTheirClasses(t *testing.T) {
+	for _, stride := range []wire.Peer{2, 4} {
+		pinned := NewChainDirectory(newOverlayChain()).NewOverlay(func(peer wire.Peer) bool { return peer < 8 || peer < 48 && peer%stride == 0 }, nil).ListPinnedHosts()
+		if distinct := slices.Compact(slices.Sorted(slices.Values(pinned))); len(distinct) != defaultPinnedCount {
+			t.Errorf("with a stride of %d, the pinned hosts are %v, expected %d distinct ones", stride, pinned, defaultPinnedCount)
+		}
+	}
+}
+
+func TestUplinksAreDistinctInAnySmallMesh(t *testing.T) {
+	for firstLeaf := wire.Peer(8); firstLeaf < 20; firstLeaf++ {
+		overlay := NewChainDirectory(newOverlayChain()).NewOverlay(func(peer wire.Peer) bool { return peer < firstLeaf }, nil)
+		for leaf := firstLeaf; leaf < firstLeaf+20; leaf++ {
+			if uplinks := overlay.GetUplinks(leaf); len(slices.Compact(slices.Sorted(slices.Values(uplinks[:])))) < UplinkCount {
+				t.Fatalf("uplinks are %v, expected %d distinct ones of %d candidates", *uplinks, UplinkCount, firstLeaf)
+			}
+		}
+	}
+}
+
+// Either set of producers may be the one that runs, until another epoch is announced.
+func TestLeafHasAnUplinkAmongTheReplacedAndAmongTheNewProducers(t *testing.T) {
+	options := testchain.NewOptions()
+	options.HostCount, options.CheckerCount, options.EpochDuration = 40, 120, 0
+	chain := testchain.New(options).Chain
+	next := *chain.GetLatestEpoch()
+	next.FirstNumber, next.Producers = 100, slices.Clone(next.Producers)
+	for index := range next.Producers {
+		next.Producers[index].NodeKey[0]++
+	}
+	for _, isReplacedSetNeeded := range []bool{true, false} {
+		var err error
+		if chain, err = chain.WithEpoch(next); err != nil {
+			t.Fatal(err)
+		}
+		next.FirstNumber += 100
+		directory := NewChainDirectory(chain)
+		overlay := directory.NewOverlay(func(peer wire.Peer) bool { return peer < 14 || directory.IsProducer(peer) }, nil)
+		for leaf := wire.Peer(14); leaf < 44; leaf++ {
+			uplinks := overlay.GetUplinks(leaf)[:]
+			if !slices.ContainsFunc(uplinks, directory.GetLatestEpoch().IsProducer) || slices.ContainsFunc(uplinks, directory.GetGenesisEpoch().IsProducer) != isReplacedSetNeeded {
+				t.Fatalf("in epoch %d, leaf %d has the uplinks %v", directory.GetLatestEpoch().Index, leaf, uplinks)
+			}
+		}
+	}
 }

@@ -281,6 +281,8 @@ func (m *Monitor) describeStall(now time.Duration) string {
 		progress = "is decided, and waits for this node's disk"
 	} else if m.role.IsSealed {
 		progress = "is sealed and lacks votes"
+	} else if epoch := m.getEpoch(); epoch.Record != nil && epoch.Index == m.options.Chain.GetLatestEpoch().Index && m.number+1 >= epoch.GetClosingLimit() {
+		progress += fmt.Sprintf(", and needs an update that over half of the pool approves, because epoch %d has reached its closing limit", epoch.Index)
 	}
 	return JoinReasons(
 		fmt.Sprintf("no new final block for %s: height %d %s", (now-m.age.arrivalTime).Round(time.Second), m.role.Height, progress),

@@ -38,7 +38,11 @@ type fixture struct {
 
 // newFixture starts the monitor of producer 0 at looptest.Epoch.
 func newFixture(interval, clockOffset time.Duration) *fixture {
-	f, chain := &fixture{Scheduler: looptest.NewScheduler(1), registry: prometheus.NewRegistry()}, testchain.WithBlockInterval(testChain, interval)
+	return newChainFixture(testchain.WithBlockInterval(testChain, interval), clockOffset)
+}
+
+func newChainFixture(chain *protocol.Chain, clockOffset time.Duration) *fixture {
+	f := &fixture{Scheduler: looptest.NewScheduler(1), registry: prometheus.NewRegistry()}
 	f.loop = f.NewLoop()
 	f.loop.ClockOffset = clockOffset
 	f.Monitor = health.NewMonitor(health.Options{
@@ -139,6 +143,20 @@ func TestStallIsReportedOnTimeWhateverTheTimestampsAndClocks(t *testing.T) {
 			if f.IsStalled() {
 				t.Errorf("interval %s: stalled after a new block", interval)
 			}
+		}
+	}
+}
+
+func TestStallAtTheClosingLimitNamesIt(t *testing.T) {
+	options := testchain.NewOptions()
+	options.EpochDuration = 16 * time.Second
+	chain := testchain.New(options).Chain
+	f := newChainFixture(chain, 0)
+	f.head.Number = chain.GetLatestEpoch().GetClosingLimit() - 3
+	for _, isAtLimit := range []bool{false, true} {
+		f.addHead(f.Elapsed())
+		if f.RunFor(time.Minute); strings.Contains(f.getStatus().Detail, "epoch 1 has reached its closing limit") != isAtLimit {
+			t.Errorf("after number %d, the detail is %q", f.head.Number, f.getStatus().Detail)
 		}
 	}
 }

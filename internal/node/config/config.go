@@ -13,6 +13,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/checker"
 	"github.com/sitarapay/bucketchain/internal/gateway"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
+	"github.com/sitarapay/bucketchain/internal/platform/iprange"
 	"github.com/sitarapay/bucketchain/internal/producer"
 	"github.com/sitarapay/bucketchain/internal/serving/httpserver"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
@@ -52,9 +53,10 @@ type Common struct {
 	KeysFile      string `toml:"keys_file" comment:"This node's private keys, with mode 0600."`
 	DataDirectory string `toml:"data_directory" comment:"Everything that the node stores. One process uses it at a time."`
 
-	MeshAddress      string `toml:"mesh_address" comment:"The host and port to listen on for other nodes. Only members of the chain pass its mutual TLS handshake. A leaf ignores it."`
-	PublicAddress    string `toml:"public_address" comment:"The host and port at which other nodes reach mesh_address. The node announces it, so no address book needs an entry, and a host becomes a mesh host. Empty announces nothing."`
-	ProfilingAddress string `toml:"profiling_address" comment:"Address of /debug/pprof, such as '127.0.0.1:6060'. It has no authentication. Empty turns it off."`
+	MeshAddress            string   `toml:"mesh_address" comment:"The host and port to listen on for other nodes. Only members of the chain pass its mutual TLS handshake. A leaf ignores it."`
+	PublicAddress          string   `toml:"public_address" comment:"The host and port at which other nodes reach mesh_address. The node announces it, so no address book needs an entry, and a host becomes a mesh host. Empty announces nothing."`
+	AllowedAnnouncedRanges []string `toml:"allowed_announced_ranges" comment:"Private, loopback or link-local IP addresses or CIDR ranges at which this node dials the addresses that others announce. The address book needs none, and a test network allows all."`
+	ProfilingAddress       string   `toml:"profiling_address" comment:"Address of /debug/pprof, such as '127.0.0.1:6060'. It has no authentication. Empty turns it off."`
 
 	LogLevel  slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 	LogFormat string     `toml:"log_format" comment:"'text' (key=value) or 'json'. Logs go to standard error."`
@@ -70,8 +72,8 @@ func NewDefault(role api.Role) *Config {
 		Common: Common{
 			Version: version, GenesisFile: genesis.FileName, AccountsFile: genesis.AccountsFileName,
 			PeersFile: PeersFileName, KeysFile: KeysFileName, DataDirectory: DataDirectoryName,
-			MeshAddress: fmt.Sprintf(":%d", DefaultMeshPort),
-			LogLevel:    slog.LevelInfo, LogFormat: "text", GCPercent: 60,
+			MeshAddress: fmt.Sprintf(":%d", DefaultMeshPort), AllowedAnnouncedRanges: []string{},
+			LogLevel: slog.LevelInfo, LogFormat: "text", GCPercent: 60,
 			HTTP: httpserver.NewDefaultSettings(), Retention: records.NewDefaultRetention(),
 		},
 		Producer: producer.NewDefaultSettings(), Checker: checker.NewDefaultSettings(), Gateway: gateway.NewDefaultSettings(),
@@ -102,6 +104,11 @@ func (c *Config) ListenForPeersAt(address string) {
 		host = ""
 	}
 	c.MeshAddress = net.JoinHostPort(host, port)
+}
+
+// ParseAllowedRanges parses AllowedAnnouncedRanges.
+func (c *Config) ParseAllowedRanges() (iprange.List, error) {
+	return iprange.Parse("allowed_announced_ranges", c.AllowedAnnouncedRanges)
 }
 
 // ResolvePaths makes each relative path start at directory.
@@ -139,6 +146,9 @@ func (c *Config) Validate() error {
 	check(c.ProfilingAddress == "" || isAddress(c.ProfilingAddress), "profiling_address", c.ProfilingAddress, "host:port or an empty string")
 	check(c.LogFormat == "text" || c.LogFormat == "json", "log_format", c.LogFormat, `"text" or "json"`)
 	check(c.GCPercent > 0, "gc_percent", c.GCPercent, "a positive number")
+	if _, err := c.ParseAllowedRanges(); err != nil {
+		faults = append(faults, err)
+	}
 	for _, section := range []struct {
 		name     string
 		settings interface{ Validate() error }

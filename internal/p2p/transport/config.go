@@ -11,6 +11,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/platform/iprange"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -26,6 +27,8 @@ type Config struct {
 	Addresses map[protocol.PublicKey]string
 	// GetAnnouncedAddress, if not nil, overrides Addresses with any result but "". It must be safe for concurrent use.
 	GetAnnouncedAddress func(protocol.PublicKey) string
+	// AllowedRanges holds the addresses that are not public, and at which an announced address is dialed nevertheless.
+	AllowedRanges iprange.List
 	// Overlay is nil without leaves.
 	Overlay *membership.Overlay
 	// Listener accepts the peers' TCP connections. Run closes it. It is nil on a leaf.
@@ -66,8 +69,10 @@ const (
 	dialWindowPerPeer = 100 * time.Millisecond
 	maxDialWindow     = 30 * time.Second
 	fastDialWindow    = 500 * time.Millisecond
-	// maxUnprovenDialWindow applies to an announced address at which the node has not answered, which may be a third party's.
-	maxUnprovenDialWindow = 2 * time.Minute
+	minDialWindow     = 20 * time.Millisecond
+	// These apply to an announced address at which the node has not answered, which may be a third party's.
+	shortUnprovenDialWindow = 2 * time.Minute
+	maxUnprovenDialWindow   = 24 * time.Hour
 )
 
 // linkTiming is equal at both ends of a link.

@@ -3,8 +3,8 @@ package transport
 import (
 	"cmp"
 	"errors"
-	"math/rand/v2"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -15,23 +15,18 @@ func (m *Mesh) scheduleDial(peer wire.Peer) {
 	link := m.links.At(peer)
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	if peer == m.self || m.getAddress(peer) == "" || !m.topology.Load().isDialed(peer) || link.isDialing || link.current.Load() != nil {
+	if !m.topology.Load().isDialed(peer) || !m.canDial(peer) {
 		return
 	}
 	link.isDialing = true
-	delay := m.topology.Load().drawDialDelay(peer, link.failureCount)
-	if link.unprovenDialCount > 0 && m.isUnproven(peer, m.getAddress(peer)) {
-		window := min(maxUnprovenDialWindow, 20*time.Millisecond<<min(link.unprovenDialCount, 16))
-		delay = max(delay, window/2+rand.N(window/2))
-	}
-	time.AfterFunc(delay, func() {
+	time.AfterFunc(max(m.topology.Load().drawDialDelay(peer, link.failureCount), m.getUnprovenDelay(peer)), func() {
 		m.startTask(func() { m.dial(peer) })
 	})
 }
 
-// isUnproven reports whether address rests only on the announcement of peer. The caller holds the link's mutex.
-func (m *Mesh) isUnproven(peer wire.Peer, address string) bool {
-	return address != m.links.At(peer).provenAddress && address != m.config.Addresses[m.config.Directory.GetMember(peer).Key]
+// canDial reports whether peer has an address, and neither a connection nor a pending dial. The caller holds the link's mutex.
+func (m *Mesh) canDial(peer wire.Peer) bool {
+	return peer != m.self && m.getAddress(peer) != "" && !m.links.At(peer).isDialing && !m.isConnected(peer)
 }
 
 func (m *Mesh) getAddress(peer wire.Peer) string {
@@ -45,23 +40,27 @@ func (m *Mesh) getAddress(peer wire.Peer) string {
 func (m *Mesh) dial(peer wire.Peer) {
 	link, address := m.links.At(peer), m.getAddress(peer)
 	var err error
+	var socket net.Conn
 	if link.current.Load() == nil {
-		dialer := net.Dialer{Timeout: connectTimeout, Control: allowPortReuse}
-		var socket net.Conn
-		if socket, err = dialer.DialContext(m.ctx, "tcp", address); err == nil {
+		if socket, err = m.openSocket(peer, address); err == nil {
 			err = m.establish(socket, peer)
 		}
 	}
 	link.mutex.Lock()
 	if link.isDialing = false; link.hasProvedKey.Swap(false) {
-		link.provenAddress, link.unprovenDialCount = address, 0
+		endpoint := socket.RemoteAddr().(*net.TCPAddr).AddrPort()
+		link.announcedState = announcedState{provenAddress: address, provenEndpoint: netip.AddrPortFrom(endpoint.Addr().Unmap(), endpoint.Port())}
+		// The peer checks this node's key after it has proved its own, and crypto/tls reports its alert with this Op.
+		if alert, isAlert := errors.AsType[*net.OpError](err); isAlert && alert.Op == "remote error" {
+			m.isRefused.Store(true)
+		}
 	} else if err != nil && m.isUnproven(peer, address) {
-		link.unprovenDialCount++
+		m.postponeUnprovenDial(peer)
 	}
 	link.failureCount++ // serve resets it, so that a connection that closes at once also backs off.
 	failureCount := link.failureCount
 	link.mutex.Unlock()
-	if err != nil && failureCount == reportedFailureCount && m.ctx.Err() == nil {
+	if isFirstForbidden := failureCount == 1 && errors.Is(err, errForbiddenAddress); (isFirstForbidden || err != nil && failureCount == reportedFailureCount) && m.ctx.Err() == nil {
 		m.config.Logger.Warn("cannot connect to peer", "peer", m.getName(peer), "address", address, "error", err)
 	}
 	m.scheduleDial(peer)

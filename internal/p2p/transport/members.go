@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -24,6 +25,7 @@ func (m *Mesh) followOverlay() {
 			if m.config.Overlay.GetRevision() != m.topology.Load().revision {
 				m.updateTopology()
 			}
+			m.updateSpares()
 		}
 	}
 }
@@ -32,7 +34,7 @@ func (m *Mesh) updateTopology() {
 	t := newTopology(m.config.Directory, m.config.Overlay, m.self)
 	m.topology.Store(t)
 	for peer := range wire.Peer(t.directory.CountMembers()) {
-		if current := m.links.At(peer).current.Load(); current != nil && (!t.directory.IsAdmitted(peer) || t.class == classLeaf && !t.isDialed(peer)) {
+		if current := m.links.At(peer).current.Load(); current != nil && (!t.directory.IsAdmitted(peer) || t.class == classLeaf && !t.isDialed(peer) && !slices.Contains(m.spares.peers, peer)) {
 			current.close(errNoLink)
 		}
 	}

@@ -46,6 +46,7 @@ func TestDialsOfAnAnnouncedAddressBackOffUntilItsNodeHasAnswered(t *testing.T) {
 	configs[0].GetAnnouncedAddress = func(key protocol.PublicKey) string {
 		return map[protocol.PublicKey]string{announcerKey: thirdParty.Addr().String()}[key]
 	}
+	configs[0].AllowedRanges = loopbackRanges
 	dialer := startNode(t, configs[0])
 	var closeTime time.Time
 	for index := range dialCount {

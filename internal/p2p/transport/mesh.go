@@ -54,6 +54,10 @@ type Mesh struct {
 	hostWriters         writerPool
 	reassembly          reassemblyBudget
 	unassignedLeafCount atomic.Int32
+	connectedCount      atomic.Int32
+	// isRefused reports that a peer has refused this node's key since the last connection began.
+	isRefused atomic.Bool
+	spares    spareLinks
 
 	sentBytes, receivedBytes, droppedFrames, connections, writes atomic.Uint64
 }
@@ -66,10 +70,7 @@ type link struct {
 	latest       *connection // The last connection installed, even if closed.
 	isDialing    bool        // A dial is scheduled or in progress.
 	failureCount int
-	// provenAddress is the last address at which a dial found the peer's key. unprovenDialCount counts the later dials
-	// of other announced addresses, and neither an inbound connection nor a new address resets it.
-	provenAddress     string
-	unprovenDialCount int
+	announcedState
 	// hasProvedKey reports that the peer has proved its key to the current dial.
 	hasProvedKey atomic.Bool
 }
@@ -150,6 +151,9 @@ func (m *Mesh) GetStatistics() Statistics {
 	}
 }
 
+// IsRefused reports whether the node has no connection, and a peer has refused its key, as peers do for a host without a bond.
+func (m *Mesh) IsRefused() bool { return m.isRefused.Load() && m.connectedCount.Load() == 0 }
+
 func (m *Mesh) getName(peer wire.Peer) string { return m.config.Directory.GetMember(peer).Name }
 
 // hasLowerKey reports whether this node's key sorts before peer's.
@@ -197,6 +201,9 @@ func (m *Mesh) serve(served *connection) {
 		m.unassignedLeafCount.Add(1)
 		defer m.unassignedLeafCount.Add(-1)
 	}
+	m.connectedCount.Add(1)
+	defer m.connectedCount.Add(-1)
+	m.isRefused.Store(false)
 	served.startWriting()
 	m.handler.HandleConnect(served.peer)
 	served.close(served.readFrames())

@@ -75,9 +75,10 @@ func (n *Network) Send(message wire.Message, peers ...wire.Peer) {
 }
 
 // IsConnected implements wire.Network.
-func (n *Network) IsConnected(peer wire.Peer) bool {
-	return n.mesh.links.At(peer).current.Load() != nil
-}
+func (n *Network) IsConnected(peer wire.Peer) bool { return n.mesh.isConnected(peer) }
+
+// IsRefused is Mesh.IsRefused.
+func (n *Network) IsRefused() bool { return n.mesh.IsRefused() }
 
 // GetStatistics returns the mesh's counters.
 func (n *Network) GetStatistics() Statistics { return n.mesh.GetStatistics() }

@@ -70,9 +70,9 @@ func (t *topology) countSockets() int {
 // drawDialDelay returns the delay before a dial to peer after failureCount consecutive failures.
 // In a large mesh, dials to hosts are spread over time; producer links still form at once because hosts dial them.
 func (t *topology) drawDialDelay(peer wire.Peer, failureCount int) time.Duration {
-	window := min(fastDialWindow, 20*time.Millisecond<<min(failureCount, 8))
+	window := min(fastDialWindow, minDialWindow<<min(failureCount, 8))
 	if !t.directory.IsAdmitted(t.self) { // Peers refuse this node until its bond is in a table, which can take an epoch.
-		window = min(maxDialWindow, t.directory.GetLatestEpoch().Configuration.GetGracePeriod(), 20*time.Millisecond<<min(failureCount, 16))
+		window = min(maxDialWindow, t.directory.GetLatestEpoch().Configuration.GetGracePeriod(), minDialWindow<<min(failureCount, 16))
 	} else if t.class == classLargeMesh {
 		window = fastDialWindow
 		if peerCount := len(t.dialedPeers); !t.directory.IsProducer(peer) {

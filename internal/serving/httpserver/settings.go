@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/netip"
 	"runtime"
 	"strings"
 	"time"
+
+	"github.com/sitarapay/bucketchain/internal/platform/iprange"
 )
 
 // Limits that are part of the API. docs/http-api.md states them.
@@ -92,18 +93,8 @@ func (s *Settings) Validate() error {
 	return errors.Join(originsErr, clientsErr)
 }
 
-func (s *Settings) parseAllowedClients() (prefixes []netip.Prefix, _ error) {
-	for _, text := range s.AllowedClients {
-		prefix, err := netip.ParsePrefix(strings.TrimSpace(text))
-		if address, addressErr := netip.ParseAddr(strings.TrimSpace(text)); addressErr == nil {
-			prefix, err = address.Unmap().Prefix(address.Unmap().BitLen())
-		}
-		if err != nil {
-			return nil, fmt.Errorf(`allowed_clients has %q, expected an IP address or a range such as "10.0.0.0/8"`, text)
-		}
-		prefixes = append(prefixes, prefix)
-	}
-	return prefixes, nil
+func (s *Settings) parseAllowedClients() (iprange.List, error) {
+	return iprange.Parse("allowed_clients", s.AllowedClients)
 }
 
 // parseOrigins returns cors_origins in the form in which browsers send an origin: no trailing slash or default port.
