@@ -47,6 +47,8 @@ func downloadGeneses(ctx context.Context, urls []string, httpClient *http.Client
 				order, silence = order[1:], timer.C
 				traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { timer.Stop() }})
 				requests.Go(func() {
+					traced, cancel := context.WithTimeout(traced, requestTimeout)
+					defer cancel()
 					data, err := readRoute(traced, endpoint, http.MethodGet, "/v1/genesis?format=json", nil, maxGenesisSize, progressWriter(onProgress))
 					results <- genesisDownload{endpoint.URL, data, err}
 				})

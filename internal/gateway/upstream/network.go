@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +20,9 @@ const (
 	// maxActiveRequests and maxQueuedRequests apply to each upstream. Further requests are dropped.
 	maxActiveRequests = 16
 	maxQueuedRequests = 128
-	// requestTimeout exceeds the longest wait of a blocksync.Syncer.
-	requestTimeout = 40 * time.Second
+	requestTimeout    = 40 * time.Second
+	// blocksTimeout exceeds the longest wait of a blocksync.Syncer.
+	blocksTimeout = 5 * time.Minute
 	// maxAnswerSize bounds every answer but wire.Blocks.
 	maxAnswerSize = 10 << 20
 	// maxChunkAttempts bounds the requests for one snapshot chunk. Behind a load balancer, only the node that sent the
@@ -28,7 +30,7 @@ const (
 	maxChunkAttempts = 64
 )
 
-// downloadScope ends with one snapshot download.
+// downloadScope ends with one download of a snapshot or of blocks.
 type downloadScope struct {
 	context.Context
 	cancel context.CancelFunc
@@ -59,22 +61,86 @@ func (s *Set) IsConnected(peer wire.Peer) bool {
 	return false
 }
 
+// request is a message to an upstream. scope cancels it, and is nil if nothing supersedes it.
+type request struct {
+	message wire.Message
+	encoded []byte
+	scope   *downloadScope
+}
+
+// pendingKey is equal for requests of which one is in flight at an upstream.
+type pendingKey struct {
+	encoded string
+	scope   *downloadScope
+}
+
+func (r *request) getKey() pendingKey { return pendingKey{string(r.encoded), r.scope} }
+
+// startRequest cancels the requests that message supersedes.
+func (s *Set) startRequest(message wire.Message) *request {
+	var scope *downloadScope
+	switch message.(type) {
+	case *wire.SnapshotRequest:
+		scope = newDownloadScope()
+		s.download.Swap(scope).cancel()
+	case *wire.SnapshotChunkRequest:
+		scope = s.download.Load()
+	case *wire.BlocksRequest:
+		scope = newDownloadScope()
+		s.blocksDownload.Swap(scope).cancel()
+	}
+	return &request{message, wire.Encode(message), scope}
+}
+
 // Send implements wire.Network. It drops any message that is not a request, because upstreams only answer.
+// It also drops a request for a large answer while an equal one is in flight at that upstream.
 func (s *Set) Send(message wire.Message, peers ...wire.Peer) {
 	switch message.(type) {
 	case *wire.Final, *wire.Void, *wire.GossipRecord:
 		return
-	case *wire.SnapshotRequest:
-		s.download.Swap(newDownloadScope()).cancel()
 	}
+	queued := s.startRequest(message)
 	for _, peer := range peers {
 		for node := range s.resolvePeer(peer) {
+			if hasLargeAnswer(message) {
+				if _, isPending := node.pending.LoadOrStore(queued.getKey(), nil); isPending {
+					continue
+				}
+			}
 			select {
-			case node.requests <- message:
+			case node.requests <- queued:
 			default:
+				node.pending.Delete(queued.getKey())
 			}
 		}
 	}
+}
+
+// hasLargeAnswer is false for requests whose repetition costs little, and replaces a stalled connection sooner.
+func hasLargeAnswer(message wire.Message) bool {
+	switch message.(type) {
+	case *wire.SnapshotChunkRequest, *wire.StoredBucketsRequest, *wire.EpochProofsRequest, *wire.EpochStateRequest, *wire.ListRequest:
+		return true
+	}
+	return false
+}
+
+// GetArrivedSize implements wire.ArrivalReporter, for wire.Blocks.
+func (s *Set) GetArrivedSize(peer wire.Peer, message wire.Message) (size uint64) {
+	if _, isBlocks := message.(*wire.Blocks); isBlocks {
+		for node := range s.resolvePeer(peer) {
+			size += node.blocksSize.Load()
+		}
+	}
+	return size
+}
+
+// byteCounter adds the size of each write to its value.
+type byteCounter struct{ *atomic.Uint64 }
+
+func (c byteCounter) Write(data []byte) (int, error) {
+	c.Add(uint64(len(data)))
+	return len(data), nil
 }
 
 func (s *Set) sendRequests(ctx context.Context, node *Node) {
@@ -96,22 +162,25 @@ func (s *Set) sendRequests(ctx context.Context, node *Node) {
 	}
 }
 
-func (s *Set) sendRequest(ctx context.Context, node *Node, request wire.Message) error {
-	sizeLimit, attemptCount := int64(maxAnswerSize), 1
-	switch request.(type) {
+func (s *Set) sendRequest(ctx context.Context, node *Node, request *request) error {
+	defer node.pending.Delete(request.getKey())
+	sizeLimit, attemptCount, timeout, observer := int64(maxAnswerSize), 1, requestTimeout, io.Discard
+	switch request.message.(type) {
 	case *wire.BlocksRequest:
-		sizeLimit = feed.MaxMessageSize
+		sizeLimit, timeout, observer = feed.MaxMessageSize, blocksTimeout, byteCounter{&node.blocksSize}
+		defer node.blocksSize.Store(0)
 	case *wire.SnapshotChunkRequest:
 		attemptCount = maxChunkAttempts
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(s.download.Load(), cancel)()
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if request.scope != nil {
+		defer context.AfterFunc(request.scope, cancel)()
 	}
 	var data []byte
 	var err error
 	for ; attemptCount > 0 && len(data) == 0 && err == nil; attemptCount-- {
-		data, err = readRoute(ctx, node.Endpoint, http.MethodPost, feed.RequestPath, wire.Encode(request), sizeLimit, io.Discard)
+		data, err = readRoute(ctx, node.Endpoint, http.MethodPost, feed.RequestPath, request.encoded, sizeLimit, observer)
 	}
 	if err != nil || len(data) == 0 {
 		return err
@@ -125,8 +194,6 @@ func (s *Set) sendRequest(ctx context.Context, node *Node, request wire.Message)
 
 // readRoute returns the response's body, truncated to sizeLimit bytes. It also writes each part to observer as it arrives.
 func readRoute(ctx context.Context, endpoint *client.Endpoint, method, route string, request []byte, sizeLimit int64, observer io.Writer) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	body, err := endpoint.OpenRoute(ctx, method, route, bytes.NewReader(request))
 	if err != nil {
 		return nil, err

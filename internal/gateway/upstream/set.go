@@ -55,7 +55,11 @@ type Node struct {
 	sentNumber atomic.Uint64
 	// missing is the node's latest list of the blocks that it lacks, or nil.
 	missing  atomic.Pointer[[]wire.BlockRange]
-	requests chan wire.Message
+	requests chan *request
+	// pending holds the encoding of each request that is queued or in flight.
+	pending sync.Map
+	// blocksSize counts the bytes that have arrived for the node's last request for blocks.
+	blocksSize atomic.Uint64
 	// feedWatchdog ends the node's feed, and is nil without one.
 	feedWatchdog atomic.Pointer[time.Timer]
 }
@@ -89,6 +93,8 @@ type Set struct {
 	hasFetchedBlock atomic.Bool
 	// download is replaced by each request for a snapshot, which cancels the chunk requests of the last one.
 	download atomic.Pointer[downloadScope]
+	// blocksDownload is replaced by each request for blocks, which cancels the last one.
+	blocksDownload atomic.Pointer[downloadScope]
 	// takenProofs holds the time at which an upstream last took each fraud proof.
 	takenProofs *lru.Cache[wire.RecordKey, time.Time]
 }
@@ -110,11 +116,12 @@ func NewSet(options Options) *Set {
 	sharedCount := cmp.Or(options.SharedSocketCount, math.MaxInt) / 2
 	s.controlPool, s.submissionPool = newConnectionPool(2*len(options.URLs), sharedCount, maxControlConnections), newConnectionPool(0, sharedCount, maxSubmissionConnections)
 	s.download.Store(newDownloadScope())
+	s.blocksDownload.Store(newDownloadScope())
 	s.takenProofs = verification.NewCache[wire.RecordKey, time.Time](takenProofCount)
 	for index, url := range options.URLs {
 		s.nodes = append(s.nodes, &Node{
 			Endpoint: client.NewEndpoint(url, s.controlPool.httpClient), Submissions: client.NewEndpoint(url, s.submissionPool.httpClient),
-			tieBreaker: rand.Uint32(), peer: s.firstPeer + wire.Peer(index), requests: make(chan wire.Message, maxQueuedRequests),
+			tieBreaker: rand.Uint32(), peer: s.firstPeer + wire.Peer(index), requests: make(chan *request, maxQueuedRequests),
 		})
 	}
 	return s

@@ -63,7 +63,7 @@ func TestChunkArrivesThroughALoadBalancer(t *testing.T) {
 			_, _ = writer.Write(wire.Encode(&wire.Heartbeat{Missing: []wire.BlockRange{{}}}))
 		}
 	})
-	err := set.sendRequest(t.Context(), set.nodes[0], &wire.SnapshotChunkRequest{})
+	err := set.sendRequest(t.Context(), set.nodes[0], set.startRequest(&wire.SnapshotChunkRequest{}))
 	if err != nil || requestCount.Load() != nodeCount || set.nodes[0].missing.Load() == nil {
 		t.Errorf("%d requests gave the error %v, expected the answer to request %d", requestCount.Load(), err, nodeCount)
 	}
@@ -76,7 +76,41 @@ func TestNewDownloadCancelsTheLastOnesChunkRequests(t *testing.T) {
 		set.Send(&wire.SnapshotRequest{})
 		<-request.Context().Done()
 	})
-	if err := set.sendRequest(t.Context(), set.nodes[0], &wire.SnapshotChunkRequest{}); !errors.Is(err, context.Canceled) {
+	if err := set.sendRequest(t.Context(), set.nodes[0], set.startRequest(&wire.SnapshotChunkRequest{})); !errors.Is(err, context.Canceled) {
 		t.Errorf("the error is %v, expected %v", err, context.Canceled)
+	}
+}
+
+func TestNewRequestForBlocksCancelsTheLastOne(t *testing.T) {
+	var set *Set
+	set = newTestSet(t, 1, feed.RequestPath, func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = writer.Write(make([]byte, 1000))
+		_ = http.NewResponseController(writer).Flush()
+		for set.nodes[0].blocksSize.Load() != 1000 && request.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		set.Send(&wire.BlocksRequest{FirstNumber: 2})
+		<-request.Context().Done()
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := set.sendRequest(ctx, set.nodes[0], set.startRequest(&wire.BlocksRequest{FirstNumber: 1})); !errors.Is(err, context.Canceled) {
+		t.Errorf("the error is %v, expected %v", err, context.Canceled)
+	}
+}
+
+func TestEqualRequestsForBucketsShareOneAnswer(t *testing.T) {
+	set := newTestSet(t, 1, feed.RequestPath, func(http.ResponseWriter, *http.Request) {})
+	node := set.nodes[0]
+	node.status.Store(&api.Status{})
+	for _, height := range []uint64{1, 1, 2, 1} {
+		set.Send(&wire.StoredBucketsRequest{Height: height}, node.peer)
+	}
+	if len(node.requests) != 2 {
+		t.Fatalf("%d requests are queued, expected 2", len(node.requests))
+	}
+	err := set.sendRequest(t.Context(), node, <-node.requests)
+	if set.Send(&wire.StoredBucketsRequest{Height: 1}, node.peer); err != nil || len(node.requests) != 2 {
+		t.Errorf("%d requests are queued after an empty answer and a repeat, expected 2; the error is %v", len(node.requests), err)
 	}
 }

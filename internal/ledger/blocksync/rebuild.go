@@ -29,7 +29,8 @@ type rebuild struct {
 	// isVerifying marks the buckets that have arrived since the last request.
 	isVerifying  []bool
 	requestCount int
-	nextRequest  time.Duration
+	// firstRequest and lastRequest are uptimes.
+	firstRequest, lastRequest time.Duration
 	// block and its transfers' ids are set once it is complete.
 	block *protocol.Block
 	ids   []protocol.Hash
@@ -42,7 +43,7 @@ type rebuiltBucket struct {
 }
 
 func (r *rebuild) setCertificate(chain *protocol.Chain, certificate *protocol.Certificate) {
-	r.certificate, r.requestCount, r.nextRequest = certificate, 0, 0
+	r.certificate, r.requestCount = certificate, 0
 	r.setHeader(chain, certificate.SealedHeader())
 }
 

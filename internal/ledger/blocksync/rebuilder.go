@@ -13,10 +13,17 @@ import (
 
 const (
 	// rebuildInterval is the first wait before a request for what is still missing. It doubles up to maxRebuildInterval.
+	// Both yield to three times the answerDelay.
 	rebuildInterval    = 150 * time.Millisecond
 	maxRebuildInterval = 1200 * time.Millisecond
 	// askedHostCount is the count of hosts that are asked at once for a bucket.
 	askedHostCount = 2
+	// The window of requested transfers starts at minWindowSize. It grows by a block whose answerDelay is below
+	// half of targetAnswerDelay, and halves after one above it.
+	minWindowSize     = 1000
+	maxWindowSize     = 2 * maxTransfersPerAnswer
+	targetAnswerDelay = time.Second
+	maxAnswerDelay    = 10 * time.Second
 )
 
 // Rebuilder collects blocks that no source supplies from the hosts that verified their buckets. It works on up to
@@ -29,6 +36,9 @@ type Rebuilder struct {
 	// sealed is a block that is not final, or nil.
 	sealed        *rebuild
 	onSealedBlock func(*protocol.Block)
+	// answerDelay is the time in which the last block got half of its transfers. Only verified buckets count, and a minority of hosts cannot delay that half.
+	answerDelay time.Duration
+	windowSize  uint32
 }
 
 // takeBlocks drops the blocks below number, and removes and returns the complete ones from number on.
@@ -57,7 +67,7 @@ func (b *Rebuilder) collectBlocks(number uint64, backlog *Backlog) {
 		}
 		if r.certificate == nil && b.isRequestDue(r) {
 			b.Network.Send(&wire.FinalRequest{Number: r.number}, b.SampleHosts(min(r.requestCount, 1+askedHostCount))...)
-		} else if r.certificate != nil && transferCount < 2*maxTransfersPerAnswer {
+		} else if r.certificate != nil && transferCount < max(b.windowSize, minWindowSize) {
 			b.requestBuckets(r)
 			transferCount += r.header.TransactionCount
 		}
@@ -111,20 +121,41 @@ func (b *Rebuilder) Tick() {
 }
 
 func (b *Rebuilder) isRequestDue(r *rebuild) bool {
-	if r.block != nil || !b.IsTimerDue(&r.nextRequest, min(rebuildInterval<<min(r.requestCount, maxTimeoutDoublings), maxRebuildInterval)) {
+	if r.requestCount == 0 {
+		r.firstRequest = b.Uptime
+	} else if r.block != nil || b.Uptime < r.lastRequest+max(min(rebuildInterval<<min(r.requestCount-1, maxTimeoutDoublings), maxRebuildInterval), 3*b.answerDelay) {
 		return false
 	}
-	r.requestCount++
-	return true
+	r.requestCount, r.lastRequest = r.requestCount+1, b.Uptime
+	return r.block == nil
+}
+
+// addBuckets measures the link when buckets bring r to half of its transfers.
+func (b *Rebuilder) addBuckets(r *rebuild, buckets []*rebuiltBucket) {
+	hasHalf := func() bool { return 2*r.transferCount >= int(r.header.TransactionCount) }
+	hadHalf := hasHalf()
+	if r.addBuckets(buckets...); hadHalf || !hasHalf() {
+		return
+	}
+	switch b.answerDelay = min(b.Uptime-r.firstRequest, maxAnswerDelay); {
+	case b.answerDelay > targetAnswerDelay:
+		b.windowSize /= 2
+	case b.answerDelay < targetAnswerDelay/2:
+		b.windowSize = min(max(b.windowSize, minWindowSize)+r.header.TransactionCount, maxWindowSize)
+	}
 }
 
 // requestBuckets asks random hosts for all the missing buckets that each has verified, until askedHostCount hosts
-// are asked for every one.
+// are asked for every one. On a slow link, a second copy delays a block more than a silent host does, so one is asked first.
 func (b *Rebuilder) requestBuckets(r *rebuild) {
 	if !b.isRequestDue(r) {
 		return
 	}
-	askedCounts, remainingCount := make([]int, len(r.buckets)), askedHostCount*(len(r.buckets)-r.bucketCount)
+	hostCount := askedHostCount
+	if r.requestCount == 1 && b.answerDelay > rebuildInterval {
+		hostCount = 1
+	}
+	askedCounts, remainingCount := make([]int, len(r.buckets)), hostCount*(len(r.buckets)-r.bucketCount)
 	clear(r.isVerifying)
 	epoch := b.Directory.GetEpoch(r.epoch.FirstNumber)
 	if !epoch.HasKnownHosts() {
@@ -135,7 +166,7 @@ func (b *Rebuilder) requestBuckets(r *rebuild) {
 		request := &wire.StoredBucketsRequest{Height: r.header.Height, HeaderHash: r.hash, Buckets: protocol.NewBitmap(len(r.buckets))}
 		previousCount := remainingCount
 		for bucket := range r.listHostBuckets(epoch, host) {
-			if r.buckets[bucket] == nil && askedCounts[bucket] < askedHostCount && !request.Buckets.Has(bucket) {
+			if r.buckets[bucket] == nil && askedCounts[bucket] < hostCount && !request.Buckets.Has(bucket) {
 				request.Buckets.Set(bucket)
 				askedCounts[bucket]++
 				remainingCount--
@@ -180,7 +211,7 @@ func (b *Rebuilder) handleBuckets(sender wire.Peer, message *wire.StoredBuckets)
 		b.Verify(sender, verification.Key{}, func() error {
 			return parallel.RunChunks(len(received), 1, func(index, _ int) error { return received[index].verify(b.Chain, &r.header) })
 		}, func() {
-			r.addBuckets(received...)
+			b.addBuckets(r, received)
 			if r.block != nil {
 				b.Tick()
 				b.onFinalBlock()

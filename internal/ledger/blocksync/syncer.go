@@ -25,15 +25,6 @@ const (
 	// rebuildDuration after the block that follows the last rebuilt one is due.
 	rebuildDelay    = 600 * time.Millisecond
 	rebuildDuration = 5 * time.Second
-	// blocksTimeout is the wait for an answer. It doubles after each consecutive timeout, up to 2^maxTimeoutDoublings times.
-	blocksTimeout       = time.Second
-	maxTimeoutDoublings = 5
-	// maxBlocksPerRequest and maxTransfersPerAnswer bound an answer, which always has room for one block.
-	maxBlocksPerRequest   = 128
-	maxTransfersPerAnswer = 16_000
-	// minBlocksPerRequest is the size of the first request, and of one after a timeout. It grows by half after each
-	// full answer within half of blocksTimeout, so that no answer occupies a slow link for long.
-	minBlocksPerRequest = 16
 	// maxBlocksPerCommit bounds the blocks that are executed on one committed state, and synced together.
 	maxBlocksPerCommit = 32
 	// By default a snapshot replaces the blocks of snapshotLag, or snapshotLagTransfers transfers, for each snapshotLagAccounts
@@ -84,11 +75,7 @@ type Syncer struct {
 	sources   sources
 	hasState  bool
 
-	// request is outstanding at sources.current since sentUptime, or nil.
-	request      *wire.BlocksRequest
-	sentUptime   time.Duration
-	timeoutCount int
-	requestSize  uint64
+	blocksRequester
 	// fetched holds the consecutive verified blocks after the head.
 	fetched                                 []verifiedBlock
 	isVerifying, isExecuting, isBackfilling bool
@@ -101,9 +88,9 @@ type Syncer struct {
 	recordedNumber uint64
 	// rebuildEnd is the uptime until which hosts are asked for blocks.
 	rebuildEnd time.Duration
-	// sampledNext and sampledHighest are the backlog's numbers at the last sample of the progress.
-	sampledNext, sampledHighest uint64
-	nextSample                  time.Duration
+	// shortSample, trialSample and the uptime hostTurnEnd belong to sampleProgress.
+	shortSample, trialSample progressSample
+	hostTurnEnd              time.Duration
 
 	download *download
 	// slowDownloadCount is the count of consecutive downloads that were too slow.
@@ -127,7 +114,8 @@ type verifiedBlock struct {
 // NewSyncer returns an idle Syncer.
 func NewSyncer(options Options) *Syncer {
 	s := &Syncer{
-		Options: options, requestSize: minBlocksPerRequest, hasState: options.Ledger.HasState(), lastClaims: map[wire.Peer]lastClaim{},
+		Options: options, blocksRequester: blocksRequester{requestSize: firstRequestSize, lateRequests: map[wire.Peer]*wire.BlocksRequest{}},
+		hasState: options.Ledger.HasState(), lastClaims: map[wire.Peer]lastClaim{},
 		fetchedBlocks:      options.NewCounter("fetched_blocks", "Final blocks that were fetched or rebuilt to catch up."),
 		rebuiltBlocks:      options.NewCounter("rebuilt_blocks", "Final blocks that were rebuilt from the hosts' buckets."),
 		requestedChunks:    options.NewCounter("requested_snapshot_chunks", "Requests for a chunk of a snapshot, repeated ones included."),
@@ -188,10 +176,7 @@ func (s *Syncer) IsRebuilding() bool { return s.Uptime < s.rebuildEnd }
 // Advance takes the next steps. The role calls it on each tick and after each commit.
 // The next blocks are fetched and verified while the last ones are executed and committed.
 func (s *Syncer) Advance() {
-	if s.request != nil && s.Uptime >= s.sentUptime+s.getTimeout() {
-		s.sources.reportTimeout(s.getTimeout())
-		s.request, s.requestSize, s.timeoutCount = nil, minBlocksPerRequest, min(s.timeoutCount+1, maxTimeoutDoublings)
-	}
+	s.expireRequest()
 	if s.download != nil {
 		s.download.advance()
 	}
@@ -209,8 +194,6 @@ func (s *Syncer) Advance() {
 	s.requestMissingData()
 }
 
-func (s *Syncer) getTimeout() time.Duration { return blocksTimeout << s.timeoutCount }
-
 // getMissingNumber returns the lowest number after the head that is not fetched.
 func (s *Syncer) getMissingNumber() uint64 {
 	if len(s.fetched) == 0 {
@@ -221,18 +204,6 @@ func (s *Syncer) getMissingNumber() uint64 {
 
 func (s *Syncer) extendRebuilding() {
 	s.rebuildEnd = s.Uptime + s.GetCurrentEpoch().BlockInterval() + rebuildDuration
-}
-
-// sampleProgress makes a gateway ask hosts unless its lag has decreased since the last sample, whatever its sources claim or send.
-func (s *Syncer) sampleProgress() {
-	if !s.IsGateway || !s.IsTimerDue(&s.nextSample, rebuildDelay) {
-		return
-	}
-	next, highest := s.Backlog.GetNextNumber(), s.Backlog.GetHighestNumber()
-	if next <= s.sampledHighest && next-s.sampledNext <= highest-s.sampledHighest {
-		s.extendRebuilding()
-	}
-	s.sampledNext, s.sampledHighest = next, highest
 }
 
 func (s *Syncer) requestMissingData() {
@@ -273,39 +244,6 @@ func (s *Syncer) askSources(number uint64) bool {
 		return false
 	}
 	return true
-}
-
-func (s *Syncer) requestBlocks(first, count uint64) {
-	s.request, s.sentUptime = &wire.BlocksRequest{FirstNumber: first, Count: uint32(count)}, s.Uptime
-	s.Network.Send(s.request, s.sources.current)
-}
-
-func (s *Syncer) handleBlocks(sender wire.Peer, answer *wire.Blocks) {
-	if s.request == nil || sender != s.sources.current || answer.FirstNumber != s.request.FirstNumber {
-		return
-	}
-	blocks := answer.Blocks[:min(len(answer.Blocks), int(s.request.Count))]
-	if s.request = nil; s.timeoutCount > 0 && s.Uptime-s.sentUptime < s.getTimeout()/4 {
-		s.timeoutCount--
-	}
-	if uint64(len(blocks)) == s.requestSize && s.Uptime-s.sentUptime < blocksTimeout/2 {
-		s.requestSize = min(s.requestSize*3/2, maxBlocksPerRequest)
-	}
-	for offset := range blocks {
-		if blocks[offset].Certificate.Header.Number != answer.FirstNumber+uint64(offset) {
-			s.sources.reportFailure(sender, invalidResponseBackoff, "blocks are not the requested ones")
-			return
-		}
-	}
-	switch {
-	case len(blocks) == 0:
-		s.sources.reportFailure(sender, timeoutBackoff, "no blocks in the answer")
-	case s.isInGap(answer.FirstNumber):
-		s.backfill(sender, blocks)
-	default:
-		s.verifyNextBlocks(sender, blocks)
-	}
-	s.Advance()
 }
 
 // RebuildSealedBlock collects a block that is not final from hosts, unless the next block is final.

@@ -57,6 +57,11 @@ func New(options Options) *Router {
 // IsConnected implements wire.Network. It reports direct connections only.
 func (r *Router) IsConnected(peer wire.Peer) bool { return r.options.Links.IsConnected(peer) }
 
+// GetArrivedSize implements wire.ArrivalReporter, for direct connections only.
+func (r *Router) GetArrivedSize(peer wire.Peer, message wire.Message) uint64 {
+	return wire.GetArrivedSize(r.options.Links, peer, message)
+}
+
 func (r *Router) isLeaf(peer wire.Peer) bool { return r.options.Overlay.IsLeaf(peer) }
 
 // getNodeID returns the ID of a peer for which isRoutable has held, or else one that names no node.

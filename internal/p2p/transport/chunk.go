@@ -46,6 +46,9 @@ type sendQueue struct {
 	frames    [priorityCount][][]byte
 	sizes     [priorityCount]int
 	envelopes envelopeBacklog
+	// poppedBulkSize is the sum of the decreases of the bulk size. answerEnds holds the value that it has once an answer has left.
+	poppedBulkSize uint64
+	answerEnds     map[answerKey]uint64
 }
 
 func (q *sendQueue) pushControl(kind chunkKind, body []byte) {
@@ -95,6 +98,7 @@ func (q *sendQueue) popBatch(batch []byte, lastPriority wire.Priority) []byte {
 		q.frames[priority] = frames
 	}
 	q.envelopes.bulkCredit -= bulkSize - q.sizes[wire.Bulk]
+	q.poppedBulkSize += uint64(bulkSize - q.sizes[wire.Bulk])
 	return batch
 }
 

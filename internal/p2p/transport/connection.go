@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -55,6 +56,8 @@ type connection struct {
 
 	writeDeadline lazyDeadline // Only the current writer accesses it.
 	turn          turn
+	// arrival holds the type byte of the incomplete bulk frame, and its size so far in the higher bits.
+	arrival atomic.Uint64
 
 	mutex          sync.Mutex
 	queue          sendQueue
@@ -246,6 +249,9 @@ func (c *connection) readFrames() error {
 		kind, body, err := reader.readChunk()
 		if err != nil {
 			return err
+		}
+		if kind == chunkBulkPart || kind == chunkBulkEnd {
+			c.recordArrival(reader.frames[wire.Bulk].parts)
 		}
 		switch kind {
 		case chunkUrgentEnd, chunkBulkEnd:

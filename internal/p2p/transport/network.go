@@ -44,7 +44,7 @@ func (n *Network) CountSockets() int { return n.mesh.topology.Load().countSocket
 
 // Send implements wire.Network.
 func (n *Network) Send(message wire.Message, peers ...wire.Peer) {
-	priority := wire.GetPriority(message)
+	priority, repetition := wire.GetPriority(message), wire.GetRepetition(message)
 	envelope, _ := message.(*wire.Envelope)
 	if bulk, isBulk := message.(*wire.BulkEnvelope); isBulk {
 		envelope = (*wire.Envelope)(bulk)
@@ -59,11 +59,16 @@ func (n *Network) Send(message wire.Message, peers ...wire.Peer) {
 		if frame == nil {
 			frame = wire.Encode(message)
 		}
-		if envelope == nil {
+		switch {
+		case repetition != wire.AlwaysSent && len(frame) <= MaxFrameSize:
+			if !current.enqueueAnswer(repetition, frame) {
+				continue
+			}
+		case envelope == nil:
 			if !n.mesh.Send(peer, priority, frame) {
 				continue
 			}
-		} else if !current.enqueueEnvelope(priority, wire.Peer(envelope.Origin), frame) {
+		case !current.enqueueEnvelope(priority, wire.Peer(envelope.Origin), frame):
 			n.mesh.droppedFrames.Add(1)
 			continue
 		}

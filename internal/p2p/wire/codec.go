@@ -87,6 +87,9 @@ func GetTypeName(code byte) string { return typesByCode[code].structType.Name() 
 // GetPriority returns the priority of the message's type.
 func GetPriority(message Message) Priority { return typesByStruct[reflect.TypeOf(message)].priority }
 
+// GetCode returns the first byte of the encoding of the message's type. message may be a nil pointer.
+func GetCode(message Message) byte { return typesByStruct[reflect.TypeOf(message)].code }
+
 // Encode returns the bytes of message. It panics if the type is not registered.
 func Encode(message Message) []byte { return AppendEncoded(nil, message) }
 

@@ -22,6 +22,8 @@ const (
 	// fetchInterval is the wait for a body before it is requested. It grows with each request, up to maxFetchInterval.
 	fetchInterval    = 150 * time.Millisecond
 	maxFetchInterval = time.Second
+	// maxPostponedCount is how many further waits a body gets while its bytes arrive.
+	maxPostponedCount = 8
 	// rebuildAfterFetches is the count of unanswered requests after which a sealed block is also rebuilt from hosts.
 	rebuildAfterFetches = 2
 	// TimePerTransfer extends timeouts for the time to build, fetch and execute a large block.
@@ -57,6 +59,9 @@ type candidate struct {
 	holders, expected []wire.Peer
 	fetchCount        int
 	nextFetch         time.Duration
+	// arrivedSize and postponedCount belong to isBodyArriving.
+	arrivedSize    uint64
+	postponedCount int
 	// validation is that of the latest body.
 	validation *validation
 	accusation *accusation

@@ -66,6 +66,10 @@ func (s *Candidates) Tick() {
 		if c.phase != phaseFetching || s.Uptime < c.nextFetch || !c.hasQuorum && index < len(s.candidates)-1 {
 			continue
 		}
+		if s.isBodyArriving(c) {
+			s.waitForPeer(c)
+			continue
+		}
 		live := slices.DeleteFunc(slices.Clone(c.holders), func(holder wire.Peer) bool { return s.Liveness.GetHeartbeat(holder) == nil })
 		// With a quorum, enough holders are asked that one of them is honest.
 		for offset := range min(len(live), 1+min(c.fetchCount, s.Epoch.GetFaultLimit())) {
@@ -78,9 +82,21 @@ func (s *Candidates) Tick() {
 				}
 			})
 		}
-		c.fetchCount++
+		c.fetchCount, c.postponedCount = c.fetchCount+1, 0
 		s.waitForPeer(c)
 	}
+}
+
+// isBodyArriving reports whether a holder has sent bytes of a body or of missing transfers since the last call.
+// It holds at most maxPostponedCount times between two requests, so that a holder that trickles is replaced.
+func (s *Candidates) isBodyArriving(c *candidate) bool {
+	previousSize := c.arrivedSize
+	c.arrivedSize = 0
+	for _, holder := range c.holders {
+		c.arrivedSize += wire.GetArrivedSize(s.Network, holder, (*wire.ProposalBody)(nil)) + wire.GetArrivedSize(s.Network, holder, (*wire.MissingTransfers)(nil))
+	}
+	c.postponedCount++
+	return c.arrivedSize != 0 && c.arrivedSize != previousSize && c.postponedCount <= maxPostponedCount
 }
 
 // DescribeMissingBody names a block with a quorum that repeated requests have not obtained, or returns "".
