@@ -21,6 +21,9 @@ type Floors struct {
 // record restricts what a host may sign. merge only adds restrictions, so the same operation applies a change,
 // replays the log and imports another record.
 type record struct {
+	// liveSlot is the highest slot for which this process has signed, which it does only in a known epoch. It is not stored.
+	liveSlot uint64
+
 	Version int `json:"version"`
 	// ChainID is zero until the first change of a record that was created before its genesis.
 	ChainID protocol.Hash      `json:"chain_id,omitzero"`
@@ -236,12 +239,24 @@ func (r *record) merge(other *record) {
 
 // prune drops the entries that the floors have made redundant, which bounds the record's size.
 func (r *record) prune(chain *protocol.Chain) {
-	r.Acknowledgements = slices.DeleteFunc(r.Acknowledgements, func(entry acknowledgement) bool { return !r.isSlotOpen(chain, entry.Slot) })
+	r.Acknowledgements = slices.DeleteFunc(r.Acknowledgements, func(entry acknowledgement) bool {
+		return entry.Slot < r.MinSlot || !r.isSlotOpen(chain, entry.Slot) && r.isListEpochKnown(chain, entry.Slot)
+	})
 	r.Confirmed = r.pruneLists(chain, r.Confirmed)
 }
 
 func (r *record) pruneLists(chain *protocol.Chain, lists []requiredList) []requiredList {
 	return slices.DeleteFunc(lists, func(entry requiredList) bool {
-		return chain.GetListEpoch(entry.getSlot()).GetLastListVoteNumber(entry.getSlot()) < r.getMinNumber()
+		return chain.GetListEpoch(entry.getSlot()).GetLastListVoteNumber(entry.getSlot()) < r.getMinNumber() && r.isListEpochKnown(chain, entry.getSlot())
 	})
+}
+
+// isListEpochKnown reports whether chain has the epoch of slot, whose list window may be longer than that of an earlier one.
+// A command has only the genesis, and so has a host that has lost its epochs.
+func (r *record) isListEpochKnown(chain *protocol.Chain, slot uint64) bool {
+	latest := chain.GetLatestEpoch()
+	if latest.Record == nil || slot+1 < latest.FirstNumber {
+		return true
+	}
+	return slot < r.liveSlot || r.Sealed != nil && r.Sealed.value.Header.RegistryHash == latest.RegistryHash && slot < r.Sealed.value.Header.Number
 }

@@ -166,6 +166,12 @@ func newRefusal(format string, arguments ...any) error {
 // merge applies change in memory only.
 func (s *Signer) merge(change *record) {
 	s.record.merge(change)
+	for _, entry := range change.Acknowledgements {
+		s.record.liveSlot = max(s.record.liveSlot, entry.Slot)
+	}
+	for _, entry := range change.Confirmed {
+		s.record.liveSlot = max(s.record.liveSlot, entry.getSlot())
+	}
 	s.record.prune(s.options.Chain)
 	s.dueLists = s.record.pruneLists(s.options.Chain, s.dueLists)
 }
