@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 )
 
 // setClockOffset steps the clocks of running nodes. The offset also applies after a restart.
@@ -191,4 +192,20 @@ func TestShortStepIsNotAdoptedFromProducersThatRestartDuringIt(t *testing.T) {
 	setClockOffset(n.nodes, 0)
 	n.waitForBlocks(4, 10*time.Second)
 	n.checkTimestamps(0)
+}
+
+func TestEpochsEndOnTimeAfterAShortStepOfAllClocks(t *testing.T) {
+	const epochDuration = 16 * time.Second
+	n := newNetwork(t, 4, func(options *testchain.Options) { options.EpochDuration = epochDuration })
+	for index := range n.nodes {
+		n.start(index)
+	}
+	n.waitForBlocks(5, 20*time.Second)
+	setClockOffset(n.nodes, 30*24*time.Hour)
+	n.runFor(3 * time.Second)
+	setClockOffset(n.nodes, 0)
+	n.runFor(5 * epochDuration)
+	if index := n.nodes[0].records.Epochs.Chain.GetLatestEpoch().Index; index < 4 {
+		t.Errorf("the latest epoch is %d after 5 epoch durations, expected at least 4", index)
+	}
 }

@@ -206,7 +206,7 @@ func (p *Producer) createProposer() (err error) {
 		OnCertificate: p.handleOwnCertificate, OnVoid: p.tracker.AcceptVoid,
 	})
 	p.notices = notices.New(notices.Options{Environment: node, Records: options.Records})
-	p.updates = updates.New(updates.Options{Environment: node, Epochs: p.epochs, Notices: p.notices, Ledger: p.Ledger, IsAbsent: p.prober.isAbsent})
+	p.updates = updates.New(updates.Options{Environment: node, Epochs: p.epochs, Notices: p.notices, Ledger: p.Ledger, ChooseTimestamp: p.clock.ChooseTimestamp, IsAbsent: p.prober.isAbsent})
 	p.announcer = newAnnouncer(node, p.certifier)
 	void, err := p.Ledger.Store.GetVoid()
 	if err != nil {

@@ -35,6 +35,9 @@ type Options struct {
 	Epochs  *epochs.Follower
 	Notices *notices.Exchange
 	Ledger  *ledger.Ledger
+	// ChooseTimestamp is that of chaintime.Clock. The next update is due one epoch after this one's timestamp, so a
+	// brief step of every clock would otherwise postpone it beyond the closing limit.
+	ChooseTimestamp func() (timestampMS uint64, isKnown bool)
 	// IsAbsent reports whether a host of the current epoch is disconnected or overdue with a vote.
 	IsAbsent func(host wire.Peer) bool
 }
@@ -94,8 +97,11 @@ func (p *Proposer) Tick() {
 	} else if c != nil {
 		c.requests.Poll(p.Loop.Elapsed())
 	}
-	if p.Loop.Elapsed() >= p.nextProposalTime && getProposer(epoch, p.Loop.Now()) == p.Self {
-		p.proposeUpdate(epoch, &latest.State.Table)
+	if p.Loop.Elapsed() < p.nextProposalTime || getProposer(epoch, p.Loop.Now()) != p.Self {
+		return
+	}
+	if timestampMS, isKnown := p.ChooseTimestamp(); isKnown && int64(timestampMS) >= epochs.GetDueTime(epoch.Epoch).UnixMilli() {
+		p.proposeUpdate(epoch, &latest.State.Table, timestampMS)
 	}
 }
 
@@ -109,8 +115,8 @@ func getProposer(epoch *membership.Epoch, now time.Time) wire.Peer {
 	return epoch.ProducerPeers[turn%uint64(len(epoch.Producers))]
 }
 
-func (p *Proposer) proposeUpdate(epoch *membership.Epoch, table *protocol.BondTable) {
-	update := &protocol.Update{TimestampMS: uint64(p.Loop.Now().UnixMilli())}
+func (p *Proposer) proposeUpdate(epoch *membership.Epoch, table *protocol.BondTable, timestampMS uint64) {
+	update := &protocol.Update{TimestampMS: timestampMS}
 	if !p.Notices.FillUpdate(update) {
 		return
 	}
