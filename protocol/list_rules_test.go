@@ -42,13 +42,14 @@ func TestEveryListSetFitsTheDecoderAndABlock(t *testing.T) {
 	requireError(t, p.Validate(), protocol.ErrInvalid)
 }
 
-// Nodes limit a fraud proof to its payload plus 2 MiB.
 func TestLargestListsAndCertificateFitInAFraudProof(t *testing.T) {
 	proof := protocol.FraudProof{Parent: &protocol.Header{}, Lists: make([]protocol.ListProposal, protocol.MaxListSetSize)}
-	proof.Lists[0].Transfers = slices.Repeat([]protocol.Transfer{{Memo: string(make([]byte, protocol.MaxMemoSize))}}, protocol.MaxListedCount)
+	deposit := protocol.Transfer{Memo: string(make([]byte, protocol.MaxMemoSize))}
+	deposit.SetDeposit(protocol.Deposit{})
+	proof.Lists[0].Transfers = slices.Repeat([]protocol.Transfer{deposit}, protocol.MaxListedCount)
 	proof.Named.ListSet, proof.Named.Signers = make(protocol.ListSet, protocol.MaxListSetSize), protocol.NewBitmap(protocol.MaxCheckerCount)
 	proof.Named.Backups = slices.Repeat([]protocol.Backup{{Signers: protocol.NewBitmap(protocol.MaxCheckerCount / protocol.MaxBucketCount)}}, protocol.MaxBucketCount)
-	if size, limit := len(protocol.Encode(&proof)), 2<<20-4096; size > limit {
+	if size, limit := len(protocol.Encode(&proof)), protocol.MaxFraudProofSize-protocol.MaxPayloadSizeLimit-4096; size > limit {
 		t.Fatalf("the proof has %d bytes besides its bucket, expected at most %d", size, limit)
 	}
 }

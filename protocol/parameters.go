@@ -10,9 +10,11 @@ const (
 	MaxDrawsLimit             = 64
 	MaxBlockTransactionsLimit = 1 << 17
 	MaxPayloadSizeLimit       = 4 << 20
-	MaxListAuthorCount        = 16
-	MaxListTransactionsLimit  = 64
-	MaxPipelineDepth          = 2
+	// MaxFraudProofSize adds the most listed deposits and the largest certificate to a payload.
+	MaxFraudProofSize        = MaxPayloadSizeLimit + 4<<20
+	MaxListAuthorCount       = 16
+	MaxListTransactionsLimit = 64
+	MaxPipelineDepth         = 2
 
 	MaxVersion3BlockTransactionsLimit = 1 << 19
 	// MaxBlockTransactionCount includes the payouts and the listed transfers.

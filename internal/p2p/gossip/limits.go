@@ -1,6 +1,10 @@
 package gossip
 
-import "time"
+import (
+	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
+)
 
 // Spreading. journal/fraud-proofs.md derives these values.
 const (
@@ -28,7 +32,7 @@ const (
 	// pullLifetime is how long a pull waits for a response after its last request.
 	pullLifetime     = 5 * time.Second
 	maxOffersPerPeer = 64
-	maxRecordSize    = 6 << 20
+	maxRecordSize    = protocol.MaxFraudProofSize
 )
 
 // Listing.
@@ -62,5 +66,5 @@ const (
 	muteDuration = 10 * time.Minute
 	// One dishonest producer can sign any number of invalid proposals, so their proofs have a refilling budget.
 	proposalBytesPerSecond = 256 << 10
-	proposalBurstSize      = 2 * maxRecordSize
+	proposalBurstSize      = 3 * maxRecordSize / 2
 )

@@ -137,3 +137,11 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestFullBatchOfTheLargestTransfersDecodes(t *testing.T) {
+	deposit := protocol.Transfer{Memo: string(make([]byte, protocol.MaxMemoSize))}
+	deposit.SetDeposit(protocol.Deposit{})
+	if _, err := wire.Decode(wire.Encode(&wire.Transfers{Transfers: slices.Repeat([]protocol.Transfer{deposit}, wire.MaxForwardedCount)})); err != nil {
+		t.Fatal(err)
+	}
+}

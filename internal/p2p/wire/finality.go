@@ -9,7 +9,7 @@ const (
 	// mediumMessageSize fits a certificate or a list of the largest pool.
 	mediumMessageSize = 1 << 20
 	// bucketMessageSize fits the largest payload with its lists and certificate.
-	bucketMessageSize = protocol.MaxPayloadSizeLimit + 2*mediumMessageSize
+	bucketMessageSize = protocol.MaxFraudProofSize + smallMessageSize
 	// MaxHostMessageSize is the size limit of any message that a host sends.
 	MaxHostMessageSize = bucketMessageSize
 )

@@ -7,6 +7,8 @@ const (
 	blockMessageSize = protocol.MaxBlockTransactionCount*(protocol.MaxVersion3TransferSize+9) + 8<<20
 	// selectionMessageSize fits the short IDs of the largest block, its listed transfers and its end indexes.
 	selectionMessageSize = 8*protocol.MaxBlockTransactionCount + (protocol.MaxPayoutCount+protocol.MaxListedCount)*protocol.MaxVersion3TransferSize + 64<<10
+	// MaxForwardedCount of the largest transfers fit one Transfers message.
+	MaxForwardedCount = (mediumMessageSize - smallMessageSize) / protocol.MaxVersion3TransferSize
 	// snapshotMessageSize fits the largest snapshot manifest or chunk.
 	snapshotMessageSize = 10 << 20
 )

@@ -14,8 +14,6 @@ const (
 	// together, and at most as long again to be verified together. That halves their cost (journal/transfer-cost.md).
 	forwardDelayDivisor = 50
 	maxForwardDelay     = 10 * time.Millisecond
-	// forwardBatchSize keeps a batch of the largest transfers within the size limit of wire.Transfers.
-	forwardBatchSize = 1500
 	// maxResentTransfers leaves half of the receiver's queue to new transfers.
 	maxResentTransfers = maxQueuedTransfers / 2
 	// maxForwardingLag is how far behind a producer may be and still receive transfers.
@@ -68,7 +66,7 @@ func (c *Controller) ResendTransfersIfDue(producer wire.Peer, heartbeat *wire.He
 }
 
 func (c *Controller) sendTransfers(transfers []protocol.Transfer, producers ...wire.Peer) {
-	for batch := range slices.Chunk(transfers, forwardBatchSize) {
+	for batch := range slices.Chunk(transfers, wire.MaxForwardedCount) {
 		c.Network.Send(&wire.Transfers{Transfers: batch}, producers...)
 	}
 }

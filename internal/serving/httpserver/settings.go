@@ -19,7 +19,7 @@ const (
 	// maxInclusionBodySize fits a transfer with a certificate and an account proof.
 	maxInclusionBodySize = 512 << 10
 	// maxFraudProofBodySize fits the base64 form of the largest fraud proof.
-	maxFraudProofBodySize = 9 << 20
+	maxFraudProofBodySize = 11 << 20
 	defaultWaitTimeout    = 10 * time.Second
 	maxWaitTimeout        = 30 * time.Second
 	// writeTimeout is the time that a client has to read a response or an event.
