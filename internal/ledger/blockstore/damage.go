@@ -100,7 +100,7 @@ type scrubber struct {
 	progress scrubProgress
 }
 
-// scrubProgress is the state of the pass that follows one repair.
+// scrubProgress is the state of the pass that follows one repair. nextNumber is 0 between two passes.
 type scrubProgress struct {
 	repair     string
 	nextNumber uint64
@@ -114,12 +114,14 @@ func (c *scrubber) scrubNextBlock() (bool, error) {
 	if err != nil || string(repair) == current.ScrubbedRepair {
 		return false, err
 	}
-	if c.progress.repair != string(repair) {
+	// A pass runs to its end, because each value that it drops changes the key again.
+	if c.progress.nextNumber == 0 {
 		c.progress = scrubProgress{repair: string(repair)}
 	}
 	number := max(c.progress.nextNumber, current.First)
 	if number > current.Head {
-		return false, s.updateMetadata(nil, func(next *metadata) { next.ScrubbedRepair = c.progress.repair })
+		c.progress.nextNumber = 0
+		return c.progress.repair != string(repair), s.updateMetadata(nil, func(next *metadata) { next.ScrubbedRepair = c.progress.repair })
 	}
 	c.progress.nextNumber = number + 1
 	if final, isRecent := findRecent(recent, number); isRecent {

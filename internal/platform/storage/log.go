@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"syscall"
 )
 
 // ErrCorrupt means that a log is damaged in a part that was synced, which a crash cannot cause.
@@ -61,6 +62,9 @@ func OpenLog(fileSystem FileSystem, name string) (*FileLog, [][]byte, error) {
 
 func (l *FileLog) loadFile(decode func(content []byte) ([][]byte, error)) ([][]byte, error) {
 	content, err := l.fileSystem.ReadFile(l.name)
+	if errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open log %s: %w", l.name, err)
 	}

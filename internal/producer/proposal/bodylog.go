@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -80,7 +81,9 @@ func OpenBodyLog(environment *environment.Environment, fileSystem storage.FileSy
 			continue
 		}
 		content, err := fileSystem.ReadFile(name)
-		if err != nil {
+		if errors.Is(err, syscall.EIO) { // The file counts as damaged.
+			content = nil
+		} else if err != nil {
 			return nil, err
 		}
 		record, err := decodeBodyFile(content)

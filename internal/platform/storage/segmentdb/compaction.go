@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -143,6 +144,8 @@ type compaction struct {
 	output segmentWriter
 	// hasOlderSegments is false if the deletions have nothing left to delete.
 	hasOlderSegments bool
+	// hasDroppedValue belongs to the current input.
+	hasDroppedValue bool
 	// pending is the next frame, and moves has the locations of the earlier ones.
 	pending                           []operation
 	pendingSize, liveSize, syncedSize int64
@@ -217,36 +220,84 @@ func (c *compaction) writeOutput(name string, inputs []sizedSegment) (err error)
 }
 
 func (c *compaction) copySegment(input sizedSegment) error {
-	isDamaged, isSealed := false, false
-	err := scanFrames(c.files, input, 0, func(file io.ReaderAt, next *frame, followsDamage bool) error {
-		isDamaged, isSealed = isDamaged || followsDamage, next.isSeal()
+	dropped, err := c.index.listDroppedValues(input.segment)
+	if err != nil {
+		return err
+	}
+	for source := range dropped {
+		_ = c.moves.Delete(makeDroppedKey(source.marker, uint64(source.offset)), nil)
+	}
+	c.hasDroppedValue = false
+	isComplete, isSealed := true, false
+	var scanned []frame
+	err = scanFrames(c.files, input, 0, func(file io.ReaderAt, next *frame, followsDamage bool) error {
+		isComplete, isSealed, scanned = isComplete && !followsDamage, next.isSeal(), append(scanned, frame{start: next.start, end: next.end})
 		for _, copied := range next.operations {
-			if copied.kind == kindSet {
-				current, _, err := c.index.getLocation(makeIndexKey(copied.key))
-				if err == nil && current != copied.location {
-					continue
-				} else if err == nil {
-					copied.value, err = readValue(file, current, nil)
-				}
-				if errors.Is(err, errDamaged) {
-					isDamaged, copied = true, operation{kind: kindDelete, key: copied.key}
-					c.moves.addOperations(copied)
-				} else if err != nil {
-					return err
-				}
+			if dropped[copied.location] { // Without a deletion, a replay would yield the key's earlier value.
+				copied = operation{kind: kindDelete, key: copied.key}
 			}
-			if err := c.addOperation(copied); err != nil {
+			if err := c.copyOperation(file, copied); err != nil {
 				return err
 			}
 		}
 		return c.checkInterruption()
 	})
-	if err := ignoreMissingFile(err); err != nil || isSealed && !isDamaged {
+	if err = ignoreMissingFile(err); err == nil && (!isComplete || !isSealed) {
+		err = c.copyUnscannedValues(input, scanned)
+	}
+	if err != nil || isComplete && isSealed && !c.hasDroppedValue {
 		return err
 	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	return c.reportDamage(input.segment, errDamaged)
+}
+
+// copyUnscannedValues copies the values of input that the index locates outside scanned, its readable frames.
+// They are live, so no later operation of input affects them.
+func (c *compaction) copyUnscannedValues(input sizedSegment, scanned []frame) error {
+	var unscanned []operation
+	if err := c.index.scanLocations([]byte{keyTag}, []byte{keyTag + 1}, func(indexKey []byte, source location) bool {
+		if source.marker == input.marker {
+			// A value is after its frame's start, and an empty one can be at its end.
+			if position := sort.Search(len(scanned), func(position int) bool { return scanned[position].end >= source.offset }); position == len(scanned) || scanned[position].start >= source.offset {
+				unscanned = append(unscanned, operation{kind: kindSet, key: bytes.Clone(indexKey[1:]), location: source})
+			}
+		}
+		return true
+	}); err != nil {
+		return err
+	}
+	var file io.ReaderAt = bytes.NewReader(nil)
+	if reader, _, err := c.files.OpenReader(input.getName()); err == nil {
+		defer reader.Close()
+		file = reader
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, copied := range unscanned {
+		if err := c.copyOperation(file, copied); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyOperation omits an obsolete value, and replaces a damaged one with a deletion.
+func (c *compaction) copyOperation(file io.ReaderAt, copied operation) error {
+	if copied.kind == kindSet {
+		current, _, err := c.index.getLocation(makeIndexKey(copied.key))
+		if err != nil || current != copied.location {
+			return err
+		}
+		if copied.value, err = readValue(file, current, nil); errors.Is(err, errDamaged) {
+			c.hasDroppedValue, copied = true, operation{kind: kindDelete, key: copied.key}
+			c.moves.addOperations(copied)
+		} else if err != nil {
+			return err
+		}
+	}
+	return c.addOperation(copied)
 }
 
 func (c *compaction) addOperation(copied operation) error {

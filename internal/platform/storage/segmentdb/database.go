@@ -62,7 +62,7 @@ var (
 type Database struct {
 	// fileSystem holds Pebble's directory at path, and files holds the segments.
 	fileSystem vfs.FS
-	files      storage.FileSystem
+	files      *segmentFileSystem
 	path       string
 	profile    Profile
 	logger     *slog.Logger
@@ -119,7 +119,7 @@ func Open(dataPath string, profile Profile, logger *slog.Logger) (*Database, err
 // openDatabase is Open without the background goroutine.
 func openDatabase(fileSystem vfs.FS, files storage.FileSystem, path string, profile Profile, logger *slog.Logger) (*Database, error) {
 	d := &Database{
-		fileSystem: fileSystem, files: files, path: path, profile: profile, logger: logger, log: &log{files: files, logger: logger},
+		fileSystem: fileSystem, files: &segmentFileSystem{FileSystem: files}, path: path, profile: profile, logger: logger, log: &log{files: files, logger: logger},
 		overheads: map[uint64]int64{}, damagedMarkers: map[uint64]bool{}, wakeups: make(chan struct{}, 1), closing: make(chan struct{}),
 	}
 	var err error

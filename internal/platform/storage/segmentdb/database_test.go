@@ -191,7 +191,7 @@ func TestWriteDuringACompactionOverridesTheCopiedValue(t *testing.T) {
 	f.writeNumberedKeys(30)
 	f.check(f.write(storage.Entry{Key: getNumberedKey(3), End: getNumberedKey(30)}))
 	writeCount := 0
-	f.files = &hookedFileSystem{FileSystem: f.segmentDisk, onWrite: func(string) {
+	f.files.FileSystem = &hookedFileSystem{FileSystem: f.segmentDisk, onWrite: func(string) {
 		writeCount++
 		f.check(f.write(storage.Entry{Key: getNumberedKey(0)}, storage.Entry{Key: getNumberedKey(1), Value: f.newValue(10)}))
 	}}

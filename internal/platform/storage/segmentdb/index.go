@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	keyTag = 'k'
 	// segmentTag and a marker map to the size of a sealed segment.
 	segmentTag = 's'
+	// droppedTag and a location's marker and offset mark a damaged value, whose key only the index has deleted.
+	droppedTag = 'd'
 )
 
 func makeIndexKey(key []byte) []byte {
@@ -31,6 +34,10 @@ func makeIndexKey(key []byte) []byte {
 
 func makeSegmentKey(marker uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{segmentTag}, marker)
+}
+
+func makeDroppedKey(marker, offset uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{droppedTag}, marker), offset)
 }
 
 const locationSize = 28
@@ -62,6 +69,11 @@ func (b indexBatch) addOperations(operations ...operation) {
 			_ = b.DeleteRange(makeIndexKey(next.key), makeIndexKey(next.end), nil)
 		}
 	}
+}
+
+func (b indexBatch) dropValue(key []byte, source location) {
+	b.addOperations(operation{kind: kindDelete, key: key})
+	_ = b.Set(makeDroppedKey(source.marker, uint64(source.offset)), source.encode(), nil)
 }
 
 func (b indexBatch) setSize(key []byte, target sizedSegment) {
@@ -104,6 +116,15 @@ func (x index) scanLocations(start, end []byte, visit func(indexKey []byte, foun
 		}
 	}
 	return errors.Join(iterator.Close(), err) // Close returns the iterator's accumulated error.
+}
+
+// listDroppedValues returns the locations of dropValue in source.
+func (x index) listDroppedValues(source segment) (dropped map[location]bool, _ error) {
+	dropped = map[location]bool{}
+	return dropped, x.scanLocations(makeDroppedKey(source.marker, 0), makeDroppedKey(source.marker, math.MaxUint64), func(_ []byte, found location) bool {
+		dropped[found] = true
+		return true
+	})
 }
 
 // coverage is the part of the segments that an index describes. It is zero for a new index.

@@ -141,5 +141,5 @@ func (d *Database) readExclusively(key []byte) (value []byte, _ error) {
 		return nil, d.checkIndexError(err) // The report has replaced storage.RepairKey.
 	}
 	// The log gets no deletion, so a segment that is restored from a backup yields the value again.
-	return nil, d.updateIndex(func(batch indexBatch) { batch.addOperations(operation{kind: kindDelete, key: key}) })
+	return nil, d.updateIndex(func(batch indexBatch) { batch.dropValue(key, source) })
 }

@@ -66,8 +66,9 @@ func (d *Database) openNewestSegment(segments []sizedSegment, indexed coverage) 
 			return nil, false, err
 		}
 	}
-	if end.hasSeal && unused == nil { // The later segments are missing.
-		return segments, true, d.log.openSegment(sizedSegment{segment: newSegment(newest.last+1, newest.last+1, 0)})
+	// Either the later segments are missing, or this one has unreadable sectors. Those may be readable again later, so it is not truncated.
+	if end.hasSeal && unused == nil || d.files.hasReadError.Load() {
+		return segments[:count], true, d.log.openSegment(*cmp.Or(unused, &sizedSegment{segment: newSegment(newest.last+1, newest.last+1, 0)}))
 	}
 	if err = d.log.openSegment(sizedSegment{newest.segment, end.size}); err == nil && unused != nil {
 		err = errors.Join(d.files.Remove(unused.getName()), d.files.SyncDirectory())
@@ -183,18 +184,15 @@ func (d *Database) replaySegments(position int, start int64) error {
 	return cmp.Or(err, d.updateIndex(func(batch indexBatch) { batch.setCheckpoint(d.log.getActive()) }))
 }
 
-// reportDamage changes storage.RepairKey, once for each segment. The caller holds writeMutex.
+// reportDamage changes storage.RepairKey. It logs and syncs once for each segment. The caller holds writeMutex.
 func (d *Database) reportDamage(source segment, cause error) error {
-	if d.damagedMarkers[source.marker] {
-		return nil
+	active := d.log.getActive()
+	position := location{marker: active.marker, offset: active.size}
+	if err := d.appendOperations([]operation{newSetOperation([]byte(storage.RepairKey), hex.AppendEncode(nil, position.encode()))}); err != nil || d.damagedMarkers[source.marker] {
+		return err
 	}
 	d.damagedMarkers[source.marker] = true
 	d.logger.Error("a database segment is damaged, and its unreadable values are dropped", "file", source.getName(), "cause", cause)
-	active := d.log.getActive()
-	position := location{marker: active.marker, offset: active.size}
-	if err := d.appendOperations([]operation{newSetOperation([]byte(storage.RepairKey), hex.AppendEncode(nil, position.encode()))}); err != nil {
-		return err
-	}
 	return d.log.sync()
 }
 
