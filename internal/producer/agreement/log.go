@@ -87,6 +87,7 @@ func OpenLog(environment *environment.Environment, fileSystem storage.FileSystem
 		return nil, err
 	}
 	l.file = file
+	var hasOwnMessage bool
 	for _, encoded := range encodings {
 		record, err := decodeLogRecord(encoded)
 		if err != nil {
@@ -95,25 +96,32 @@ func OpenLog(environment *environment.Environment, fileSystem storage.FileSystem
 		if l.size += len(encoded); migration != nil && !record.IsMigrated {
 			continue
 		}
-		l.records, l.NonVotingHeight = append(l.records, record), record.NonVotingHeight
+		l.records, l.NonVotingHeight, hasOwnMessage = append(l.records, record), record.NonVotingHeight, hasOwnMessage || l.endsWithOwnMessage(record)
 		l.Release(record.FirstHeight)
 	}
-	if slices.ContainsFunc(l.records, l.isForeignRecord) {
+	if slices.ContainsFunc(l.records, func(record *logRecord) bool { return l.isForeignRecord(record, hasOwnMessage) }) {
 		return l, errors.Join(file.Close(), l.discard(errors.New("its messages were signed on another chain or by another producer")))
 	}
 	return l, nil
 }
 
+// endsWithOwnMessage needs no epoch, because the node may have lost the one of record.
+func (l *Log) endsWithOwnMessage(record *logRecord) bool {
+	last := &record.Messages[len(record.Messages)-1]
+	return l.environment.Directory.GetMember(l.environment.Self).Key.Verify(BuildOrderingMessage(l.environment.Chain, record.InstanceID, last), last.Signature)
+}
+
 // isForeignRecord checks the record's last message. That is this producer's, unless the record is a decision's quorum.
-// A record names no number, so any of the chain's producer sets may have signed it.
-func (l *Log) isForeignRecord(record *logRecord) bool {
-	chain, last := l.environment.Chain, &record.Messages[len(record.Messages)-1]
-	return !slices.ContainsFunc(chain.ListEpochs(), func(epoch *protocol.Epoch) bool {
-		if epoch.Record != nil && epoch.Record.Configuration == nil {
-			return false
-		}
-		ownIndex := l.environment.Directory.GetEpoch(epoch.FirstNumber).GetProducerIndex(l.environment.Self)
-		return ownIndex >= 0 && (len(record.Messages) > 1 || int(last.Signer) == ownIndex) && isAuthentic(chain, epoch, record.InstanceID, last)
+// A quorum is checked only in a log without an own message, which holds no lock. It names no number, so any of the
+// chain's producer sets may have signed it.
+func (l *Log) isForeignRecord(record *logRecord, hasOwnMessage bool) bool {
+	if len(record.Messages) == 1 {
+		return !l.endsWithOwnMessage(record)
+	}
+	chain := l.environment.Chain
+	return !hasOwnMessage && !slices.ContainsFunc(chain.ListEpochs(), func(epoch *protocol.Epoch) bool {
+		return (epoch.Record == nil || epoch.Record.Configuration != nil) && l.environment.Directory.GetEpoch(epoch.FirstNumber).IsProducer(l.environment.Self) &&
+			isAuthentic(chain, epoch, record.InstanceID, &record.Messages[len(record.Messages)-1])
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/environment"
+	"github.com/sitarapay/bucketchain/internal/consensus/membership"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/eventloop/looptest"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -100,5 +101,44 @@ func TestReplacedLogKeepsOpenInstancesAndBounds(t *testing.T) {
 	scheduler.RunFor(time.Second)
 	if reopened = openTestLog(t, network.Chain, fileSystem, scheduler); reopened.NonVotingHeight != 9 || reopened.GetFirstHeight() < 5 {
 		t.Errorf("NonVotingHeight is %d and the first height %d, expected 9 and at least 5", reopened.NonVotingHeight, reopened.GetFirstHeight())
+	}
+}
+
+// The epochs are stored in segments/, so a producer that has lost that directory opens ordering.log with epoch 1 only.
+func TestLogOfALaterProducerSurvivesTheLossOfItsEpochs(t *testing.T) {
+	options := testchain.NewOptions()
+	options.EpochDuration = time.Hour
+	history, nodeKey := testchain.NewHistory(options), protocol.NewPrivateKey([32]byte{'n'})
+	configuration := *history.Chain.GetLatestEpoch().Configuration
+	configuration.Sequence, configuration.Producers = 1, slices.Clone(configuration.Producers)
+	configuration.Producers[0].NodeKey = nodeKey.PublicKey()
+	update := history.NewUpdate()
+	update.Configuration = history.SignConfiguration(&configuration)
+	history.AnnounceEpoch(update)
+
+	fileSystem, scheduler := storage.NewMemoryFileSystem(), looptest.NewScheduler(1)
+	openLog := func(chain *protocol.Chain) *Log {
+		directory := membership.NewChainDirectory(chain)
+		self := directory.AddMember(membership.Member{Key: nodeKey.PublicKey(), Role: membership.RoleProducer})
+		log, err := OpenLog(environment.New(scheduler.NewLoop(), environment.Options{Chain: chain, Directory: directory, Self: self, Logger: slog.New(slog.DiscardHandler)}), fileSystem)
+		requireSuccess(t, err)
+		return log
+	}
+	requireSuccess(t, CreateLog(fileSystem))
+	instanceID := protocol.InstanceID{Height: update.FirstNumber}
+	precommit := wire.OrderingMessage{Step: uint8(ordering.Precommit), HeaderHash: protocol.Hash{1}}
+	precommit.Signature = nodeKey.Sign(BuildOrderingMessage(history.Chain, instanceID, &precommit))
+	openLog(history.Chain).append(&wire.Ordering{Height: instanceID.Height, Messages: []wire.OrderingMessage{precommit}}, func() {})
+	scheduler.RunFor(time.Second)
+	otherPrecommit := precommit
+	otherPrecommit.Signer, otherPrecommit.Signature = 1, history.NodeKeys[1].Sign(BuildOrderingMessage(history.Chain, instanceID, &precommit))
+	openLog(history.Chain).append(&wire.Ordering{Height: instanceID.Height, Messages: []wire.OrderingMessage{precommit, otherPrecommit}}, func() {})
+	scheduler.RunFor(time.Second)
+	if log := openLog(history.Chain); len(log.listMessages(instanceID)) != 3 {
+		t.Fatal("control: the log lacks the precommit or the decision although the chain has epoch 2")
+	}
+	if log := openLog(history.First.Chain); log.IsLost() {
+		names, _ := fileSystem.ListFiles()
+		t.Fatalf("the intact log counts as lost, and its lock is discarded; the files are %q", names)
 	}
 }
