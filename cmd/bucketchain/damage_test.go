@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/tools/devnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -148,4 +149,21 @@ func compareStoredAnswers(answers, expected map[string]storedAnswer, isSegmentDa
 		return fmt.Errorf("%q are lost, expected at most %d", lost, maxLostCount)
 	}
 	return nil
+}
+
+func TestGatewayWithoutItsSnapshotDownloadsOneDuringAHalt(t *testing.T) {
+	_, manifest := startDevnet(t, t.TempDir(), slices.Concat(smallSizeFlags, strings.Fields("--producers 1 --hosts 1 --gateways 1"))...)
+	producer, gateway := client.NewEndpoint(manifest.Nodes[0].APIURL, nil), manifest.Nodes[2]
+	waitForNumber(t, gateway.APIURL, 0)
+	killNode(t, manifest.Nodes[1])
+	waitUntil(t, "the gateway has the last block", func() bool {
+		status, err := producer.GetStatus(t.Context())
+		return err == nil && status.Stalled && fetchStoredAnswer(http.DefaultClient, fmt.Sprint(gateway.APIURL, "/v1/blocks/", status.FinalNumber)).status == http.StatusOK
+	})
+	killNode(t, gateway)
+	requireSuccess(t, os.Remove(filepath.Join(gateway.DataDirectory, "state.snapshot")))
+	startBinary(t, gateway.Command[1:]...)
+	waitUntil(t, "the gateway serves an account", func() bool {
+		return fetchStoredAnswer(http.DefaultClient, gateway.APIURL+"/v1/accounts/"+strings.Repeat("11", 32)+"?allow_stale=true").status == http.StatusOK
+	})
 }

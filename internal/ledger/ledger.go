@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/ledger/epochstore"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -32,8 +33,17 @@ func Open(store *blockstore.Store, records *records.Store, loadGenesisState func
 	if err != nil {
 		return nil, err
 	}
-	if err := accounts.CheckDeposits(store.Chain.GetEpoch(store.GetHead().Header.Number)); err != nil {
-		return nil, err
+	head := store.GetHead()
+	if latest := store.Chain.GetLatestEpoch(); latest.HasState() && epochstore.HasEpoch(store.Chain, &head.Header) {
+		if err := accounts.CheckDeposits(latest); err != nil {
+			return nil, err
+		}
+	}
+	// After damage, only the snapshot may have the certificate from which the node learns that it lacks epochs.
+	if head.Header.Number > records.GetLatestCertificate().Header.Number {
+		if err := records.PutCertificate(head); err != nil {
+			return nil, err
+		}
 	}
 	return &Ledger{Store: store, Records: records, accounts: accounts, replayed: replayed}, nil
 }

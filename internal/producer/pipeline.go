@@ -31,6 +31,21 @@ func (p *Producer) findSession(instanceID protocol.InstanceID) *agreement.Sessio
 	return nil
 }
 
+// openFirstSession opens the instance after the disk's last outcome. If damage has removed that instance's epoch, it leaves a
+// closed session, and must be called again.
+func (p *Producer) openFirstSession() {
+	first := p.startInstance
+	switch isKnown := p.node.IsEpochKnown(first.GetNumber()); {
+	case isKnown:
+		p.sessions, p.startInstance = nil, instance.New(p.node, first.Parent, nil, first.Void)
+		p.openSession(p.startInstance, time.Time{})
+		p.handleNewSessions()
+	case len(p.sessions) == 0:
+		first.Loop.Close()
+		p.openSession(first, time.Time{})
+	}
+}
+
 // openSession starts the instance after the last one in sessions. parentStartTime is when its parent's build started,
 // or zero if that is unknown.
 func (p *Producer) openSession(next *instance.Instance, parentStartTime time.Time) {

@@ -251,8 +251,7 @@ func (p *Producer) Start() {
 	}
 	p.observer.Start()
 	p.backlog.Add(p.tracker.GetHead())
-	p.openSession(p.startInstance, time.Time{})
-	p.handleNewSessions()
+	p.openFirstSession()
 	p.tracker.AcceptCertificate(p.startCertificate, nil)
 	p.node.Loop.After(p.getTickInterval(), p.tick)
 }
@@ -269,6 +268,9 @@ func (p *Producer) tick() {
 		p.metrics.suspectedProducers.Set(float64(len(p.liveness.ListSuspected())))
 		absentHosts := slices.DeleteFunc(slices.Clone(p.node.GetCurrentEpoch().HostPeers), func(host wire.Peer) bool { return !p.prober.isAbsent(host) })
 		p.metrics.unresponsiveHosts.Set(float64(len(absentHosts)))
+	}
+	if p.getBase().Instance == p.startInstance && !p.startInstance.IsOpen() && len(p.committer.queue) == 0 {
+		p.openFirstSession()
 	}
 	if base := p.getBase(); base.IsOpen() {
 		p.liveness.Tick(base.GetSizeAllowance(), p.isVoting())

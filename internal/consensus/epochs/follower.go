@@ -66,9 +66,9 @@ type Follower struct {
 	timeoutCount int
 	// latePeers holds the peers whose first part of that state is overdue, and may still continue a download.
 	latePeers map[wire.Peer]bool
-	// nextProofsRequest and nextRecordRequest are values of Loop.Elapsed.
-	nextProofsRequest, nextRecordRequest time.Duration
-	downloadCount                        prometheus.Counter
+	// These are values of Loop.Elapsed.
+	nextProofsRequest, nextRecordRequest, nextRepairRequest time.Duration
+	downloadCount                                           prometheus.Counter
 }
 
 // NewFollower returns the follower of a node whose latest certificate is head.
@@ -168,6 +168,7 @@ func (f *Follower) Tick() {
 		return
 	}
 	f.expireDownload()
+	f.requestLostProofs()
 	// Peers may have moved on from an announcement, a restart may have interrupted catching up, and damage may have lost an epoch.
 	isHeadUnknown := f.head.IsVersion3 && f.head.RegistryHash != f.proven.GetEpoch(f.head.Number).RegistryHash
 	if len(f.proofs) == 0 && (f.announcement != nil || isHeadUnknown || f.Store.GetLatest().State == nil) {
@@ -264,6 +265,7 @@ func (f *Follower) HandleMessage(sender wire.Peer, message wire.Message) bool {
 	case *wire.ApprovedEpoch:
 		f.HandleApprovedEpoch(sender, typed)
 	case *wire.EpochProofs:
+		f.restoreLostProofs(sender, typed)
 		f.handleProofs(sender, typed)
 	case *wire.EpochStatePart:
 		f.handleStatePart(sender, typed)

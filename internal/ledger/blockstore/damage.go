@@ -80,7 +80,7 @@ func (s *Store) loadHead() error {
 // truncate moves the head back. It runs before the store is shared.
 func (s *Store) truncate(head *protocol.Certificate) error {
 	header, size := &head.Header, uint64(0)
-	s.Logger.Error("a block after the state snapshot is damaged, so the later ones will be fetched again", "number", header.Number+1)
+	s.Logger.Error("a block after the state snapshot, or its epoch, is damaged, so the later ones will be fetched again", "number", header.Number+1)
 	for number := header.Number + 1; number <= s.metadata.Head; number++ {
 		if s.metadata.isStored(number) {
 			size += s.getStoredSize(number)

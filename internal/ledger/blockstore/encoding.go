@@ -11,7 +11,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
 )
 
-// formatVersion starts every record and the snapshot file.
+// formatVersion starts every record.
 const formatVersion = 1
 
 // table is the second byte of a key. The first is 'p'.

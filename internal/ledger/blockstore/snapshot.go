@@ -64,7 +64,8 @@ func (s *Store) replaceSnapshot(number uint64, replace func() error) error {
 }
 
 // LoadState returns the state after the head: the stored snapshot, or the genesis state, with later blocks replayed.
-// A newer snapshot moves the head forward if verify accepts its certificate, which no checksum covers.
+// A newer snapshot moves the head forward if verify accepts its certificate. If the node has lost that epoch, the
+// checksum suffices, because the certificate was verified before it was stored.
 // With no snapshot and a nil loadGenesisState, the state is empty.
 func (s *Store) LoadState(loadGenesisState func() (*state.State, error), verify func(*protocol.Certificate) error) (*state.State, Progress, error) {
 	certificate, accounts, err := s.readSnapshotFile(snapshotFileName)
@@ -85,12 +86,20 @@ func (s *Store) LoadState(loadGenesisState func() (*state.State, error), verify 
 	}
 	s.snapshotNumber.Store(certificate.Header.Number)
 	if certificate.Header.Number > s.GetHead().Header.Number {
-		if err := verify(certificate); err != nil {
+		if err := verify(certificate); err != nil && (!errors.Is(err, protocol.ErrUnknownEpoch) || !s.hasCertificateChecksum()) {
 			return nil, Progress{}, fmt.Errorf("%w: %s: %w", ErrCorrupt, snapshotFileName, err)
 		}
 		return accounts, Progress{}, s.rebase(certificate)
 	}
 	progress, err := s.replayBlocks(accounts, certificate)
+	if errors.Is(err, state.ErrInvalidBlock) && !s.hasEpochOfHead() { // A lost epoch has changed the rules of execution.
+		if number, _ := accounts.GetHead(); number > certificate.Header.Number {
+			if certificate, err = s.GetCertificate(number); err != nil {
+				return nil, progress, err
+			}
+		}
+		err = s.truncate(certificate)
+	}
 	return accounts, progress, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"math"
@@ -16,7 +17,9 @@ import (
 )
 
 const (
-	// A snapshot file holds formatVersion, a certificate's size, the certificate and the state after its block.
+	// A snapshot file holds snapshotVersion, a certificate's size, the certificate, its CRC-32 and the state after its block.
+	// Version 1 has no checksum.
+	snapshotVersion  = 2
 	snapshotFileName = "state.snapshot"
 	downloadFileName = snapshotFileName + ".download"
 	// snapshotSyncSize bounds the unsynced bytes, so that a snapshot never queues much I/O before a vote's sync.
@@ -42,7 +45,8 @@ func (w syncingWriter) Write(data []byte) (int, error) {
 
 // EncodeSnapshotPrefix returns the bytes of a snapshot file that precede the state.
 func EncodeSnapshotPrefix(certificate *protocol.Certificate) []byte {
-	return state.AppendFileRecord([]byte{formatVersion}, protocol.Encode(certificate))
+	encoded := protocol.Encode(certificate)
+	return binary.BigEndian.AppendUint32(state.AppendFileRecord([]byte{snapshotVersion}, encoded), crc32.ChecksumIEEE(encoded))
 }
 
 // writeSnapshotFile atomically and durably replaces the file name. The caller holds snapshotMutex.
@@ -84,14 +88,32 @@ func (f snapshotFiles) readSnapshotFile(name string) (*protocol.Certificate, *st
 	return certificate, accounts, nil
 }
 
+// hasCertificateChecksum reports whether the stored snapshot's version has one.
+func (f snapshotFiles) hasCertificateChecksum() bool {
+	file, _, err := f.fileSystem.OpenReader(snapshotFileName)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var version [1]byte
+	_, err = file.ReadAt(version[:], 0)
+	return err == nil && version[0] > 1
+}
+
 // decodeSnapshotFile returns no state if the certificate's number is above maxNumber.
 func decodeSnapshotFile(reader io.Reader, maxNumber uint64) (*protocol.Certificate, *state.State, error) {
 	var header [1 + 4]byte
-	if _, err := io.ReadFull(reader, header[:]); err != nil || header[0] != formatVersion {
-		return nil, nil, errors.Join(fmt.Errorf("%w: expected version %d", storage.ErrFormat, formatVersion), err)
+	if _, err := io.ReadFull(reader, header[:]); err != nil || header[0] < 1 || header[0] > snapshotVersion {
+		return nil, nil, errors.Join(fmt.Errorf("%w: expected version 1 to %d", storage.ErrFormat, snapshotVersion), err)
 	}
 	certificate := &protocol.Certificate{}
 	encoded, err := io.ReadAll(io.LimitReader(reader, int64(binary.BigEndian.Uint32(header[1:]))))
+	if err == nil && header[0] > 1 {
+		var checksum uint32
+		if err = binary.Read(reader, binary.BigEndian, &checksum); err == nil && checksum != crc32.ChecksumIEEE(encoded) {
+			err = fmt.Errorf("%w: the certificate fails its checksum", ErrCorrupt)
+		}
+	}
 	if err := cmp.Or(err, protocol.Decode(encoded, certificate)); err != nil || certificate.Header.Number > maxNumber {
 		return certificate, nil, err
 	}

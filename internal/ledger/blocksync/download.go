@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
+	"github.com/sitarapay/bucketchain/internal/ledger/epochstore"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
@@ -47,9 +48,17 @@ type download struct {
 	err       error
 }
 
+// getFirstUsefulSnapshot returns the number after the head, or the head's own if the node lacks its state.
+func (s *Syncer) getFirstUsefulSnapshot() uint64 {
+	if s.hasState {
+		return s.Backlog.GetNextNumber()
+	}
+	return max(s.Backlog.GetNextNumber()-1, 1)
+}
+
 func (s *Syncer) startDownload() {
-	number, highest := s.Backlog.GetNextNumber(), s.Backlog.GetHighestNumber()
-	s.Logger.Info("downloading a snapshot", "peer", s.GetName(s.sources.current), "final_number", number-1, "highest_number", highest)
+	number, highest := s.getFirstUsefulSnapshot(), s.Backlog.GetHighestNumber()
+	s.Logger.Info("downloading a snapshot", "peer", s.GetName(s.sources.current), "final_number", s.Backlog.GetNextNumber()-1, "highest_number", highest)
 	d := &download{Syncer: s, source: s.sources.current, minNumber: number, period: firstPeriod << min(s.slowDownloadCount, maxTimeoutDoublings)}
 	if !s.IsGateway { // Gateways share a source's snapshot, so theirs may be older.
 		d.minNumber = max(number, highest-min(highest, s.getSnapshotDistance()/2))
@@ -64,7 +73,7 @@ func (d *download) advance() {
 	switch {
 	case d.isWriting || isComplete && (d.Follower.IsCommitting() || d.isExecuting):
 		return
-	case d.manifest != nil && d.manifest.Number < d.Backlog.GetNextNumber():
+	case d.manifest != nil && d.manifest.Number < d.getFirstUsefulSnapshot():
 	case isComplete:
 		d.slowDownloadCount, d.hasInstalledSnapshot, d.hasState = 0, true, true
 		d.installedSnapshots.Inc()
@@ -170,7 +179,7 @@ func (d *download) handleManifest(message *wire.SnapshotManifest) {
 		if err := d.Chain.VerifyCertificate(d.certificate); err != nil {
 			return nil, err
 		}
-		return state.AppendFileHeader(blockstore.EncodeSnapshotPrefix(d.certificate), message.Manifest), manifest.CheckDeposits(d.Chain.GetEpoch(manifest.Number))
+		return state.AppendFileHeader(blockstore.EncodeSnapshotPrefix(d.certificate), message.Manifest), manifest.CheckDeposits(epochstore.GetDepositEpoch(d.Chain, manifest.Number))
 	}, func() {
 		d.deadline = d.Uptime + d.period
 		d.Follower.AcceptCertificate(d.certificate, func() {

@@ -210,6 +210,11 @@ func (s *Syncer) requestMissingData() {
 	number, next := s.getMissingNumber(), s.Backlog.GetNext()
 	isIdle := s.request == nil && !s.isVerifying && s.download == nil
 	switch {
+	case s.Backlog.IsEmpty() && !s.hasState:
+		if isIdle {
+			s.askSources(s.getFirstUsefulSnapshot())
+		}
+		return
 	case s.Backlog.IsEmpty():
 		if s.hasInstalledSnapshot, s.hasOldSnapshotOffer = false, false; isIdle && !s.Follower.IsCommitting() {
 			s.requestBackfill()

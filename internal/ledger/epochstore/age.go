@@ -1,6 +1,7 @@
 package epochstore
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
@@ -22,4 +23,16 @@ func CountBlocks(chain *protocol.Chain, lastNumber uint64, age time.Duration) (c
 		}
 		count, age = count+epochCount, age-time.Duration(epochCount)*epoch.BlockInterval()
 	}
+}
+
+// GetDepositEpoch returns the epoch whose queued deposits a state after number must hold. That is the epoch of number, or
+// else the next one with a state, because only a state gives the count of collected deposits.
+func GetDepositEpoch(chain *protocol.Chain, number uint64) *protocol.Epoch {
+	epochs := chain.ListEpochs()
+	if index := slices.IndexFunc(epochs, func(epoch *protocol.Epoch) bool {
+		return epoch.HasState() && epoch.Index >= chain.GetEpoch(number).Index
+	}); index >= 0 {
+		return epochs[index]
+	}
+	return chain.GetEpoch(number)
 }

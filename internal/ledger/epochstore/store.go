@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"github.com/sitarapay/bucketchain/internal/consensus/verification"
@@ -15,10 +16,9 @@ import (
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// A database key is 'e', a table byte, and a big-endian index or an epoch hash.
+// A database key is 'e', a table byte, and a big-endian index or an epoch hash. The table 'c' of earlier data is unused.
 const (
 	tableProof    = 'p' // index -> EpochProof, never pruned
-	tableCount    = 'c' // index -> Epoch.CollectedDepositCount, never pruned
 	tableState    = 's' // index -> EpochState
 	tableUpdate   = 'u' // epoch hash -> Update, until no header can announce it
 	tableApproved = 'a' // epoch hash -> wire.ApprovedEpoch, likewise
@@ -45,6 +45,7 @@ type Store struct {
 	latest   atomic.Pointer[Latest]
 	// firstProof is served until it is stored.
 	firstProof atomic.Pointer[protocol.EpochProof]
+	lostIndex  atomic.Uint64
 }
 
 // Latest is an immutable chain with the state of its latest epoch.
@@ -54,15 +55,25 @@ type Latest struct {
 	State *protocol.EpochState
 }
 
-// Open adds the stored epochs to a copy of chain, which has the genesis and, in version 3, epoch 1.
+// Open adds the stored epochs to a copy of chain, which has the genesis and, in version 3, epoch 1. It stops before an
+// epoch that has lost its proof, or a state that the node needs, so that the node obtains that epoch again.
 func Open(database storage.Database, chain *protocol.Chain) (*Store, error) {
+	return loadStore(database, chain, NeededStateCount)
+}
+
+// OpenForReading is Open for a command that needs no state.
+func OpenForReading(database storage.Database, chain *protocol.Chain) (*Store, error) {
+	return loadStore(database, chain, 0)
+}
+
+func loadStore(database storage.Database, chain *protocol.Chain, neededStateCount int) (*Store, error) {
 	s, latest := &Store{database: database}, &Latest{Chain: verification.CacheSeals(chain), State: chain.GetFirstEpochState()}
+	recent := []*Latest{latest}
 	for latest.Chain.GetLatestEpoch().Record != nil {
 		index := latest.Chain.GetLatestEpoch().Index + 1
 		proof, proofErr := readValue[protocol.EpochProof](database, makeIndexKey(tableProof, index))
 		state, stateErr := readValue[protocol.EpochState](database, makeIndexKey(tableState, index))
-		count, countErr := database.Get(makeIndexKey(tableCount, index))
-		err := errors.Join(proofErr, stateErr, countErr)
+		err := errors.Join(proofErr, stateErr)
 		if err == nil && proof == nil {
 			break
 		} else if err == nil {
@@ -71,9 +82,12 @@ func Open(database storage.Database, chain *protocol.Chain) (*Store, error) {
 		if err != nil {
 			return nil, fmt.Errorf("loading epoch %d: %w", index, err)
 		}
-		if len(count) == 8 { // The ledger checks a snapshot of this epoch against it, also after the state is pruned.
-			latest.Chain.GetLatestEpoch().CollectedDepositCount = binary.BigEndian.Uint64(count)
+		if recent = append(recent[max(0, len(recent)-neededStateCount):], latest); index == 2 {
+			s.firstProof.Store(&protocol.EpochProof{Certificate: proof.Certificate, Record: chain.GetFirstEpochState().Record})
 		}
+	}
+	if position := slices.IndexFunc(recent[1:], func(loaded *Latest) bool { return loaded.State == nil }); position >= 0 {
+		latest = recent[position]
 	}
 	s.Chain, s.advance = protocol.NewLiveChain(latest.Chain)
 	s.latest.Store(latest)
@@ -147,7 +161,6 @@ func (s *Store) Append(proof *protocol.EpochProof, state *protocol.EpochState) e
 	index := proof.Record.Index
 	entries := []storage.Entry{
 		{Key: makeIndexKey(tableProof, index), Value: protocol.Encode(proof)},
-		{Key: makeIndexKey(tableCount, index), Value: binary.BigEndian.AppendUint64(nil, extended.Chain.GetLatestEpoch().CollectedDepositCount)},
 		{Key: makeIndexKey(tableState, 0), End: makeIndexKey(tableState, index+1-min(index, storedStateCount))},
 	}
 	if state != nil {
@@ -179,7 +192,7 @@ func (s *Store) writeDurably(entries ...storage.Entry) error {
 // It does not block. The caller must then call SaveFirstProof.
 func (s *Store) NoteFirstProof(certificate *protocol.Certificate) (isNoted bool) {
 	epoch := s.Chain.GetEpoch(certificate.Header.Number)
-	return epoch.Index == 1 && s.firstProof.Load() == nil && s.firstProof.CompareAndSwap(nil, &protocol.EpochProof{Certificate: *certificate, Record: *epoch.Record})
+	return epoch.Index == 1 && HasEpoch(s.Chain, &certificate.Header) && s.firstProof.Load() == nil && s.firstProof.CompareAndSwap(nil, &protocol.EpochProof{Certificate: *certificate, Record: *epoch.Record})
 }
 
 // SaveFirstProof writes the proof of NoteFirstProof, unless one is stored.
@@ -191,9 +204,18 @@ func (s *Store) SaveFirstProof() error {
 	return s.database.Write(storage.Entry{Key: key, Value: protocol.Encode(s.firstProof.Load())})
 }
 
-// ReadProofs returns a page of at most maxCount consecutive proofs from firstIndex on.
+// ReadProofs returns a page of at most maxCount consecutive proofs from firstIndex on. It may fail with ErrLostProof.
 func (s *Store) ReadProofs(firstIndex uint64, maxCount int) (*wire.EpochProofs, error) {
-	page, size := &wire.EpochProofs{}, 0
+	page, err := s.readPage(firstIndex, maxCount)
+	if err == nil && page.HasMore && len(page.Proofs) == 0 {
+		err = ErrLostProof
+	}
+	return page, err
+}
+
+// readPage is ReadProofs with an empty page that has more in place of ErrLostProof.
+func (s *Store) readPage(firstIndex uint64, maxCount int) (*wire.EpochProofs, error) {
+	page, size, latestIndex := &wire.EpochProofs{}, 0, s.Chain.GetLatestEpoch().Index
 	var decodeErr error
 	err := s.database.Scan(makeIndexKey(tableProof, firstIndex), makeIndexKey(tableProof, math.MaxUint64), func(_, value []byte) bool {
 		var proof protocol.EpochProof
@@ -207,6 +229,10 @@ func (s *Store) ReadProofs(firstIndex uint64, maxCount int) (*wire.EpochProofs, 
 	})
 	if first := s.firstProof.Load(); firstIndex == 1 && len(page.Proofs) == 0 && first != nil {
 		page.Proofs, page.HasMore = append(page.Proofs, *first), s.Chain.GetLatestEpoch().Index > 1
+	}
+	if nextIndex := firstIndex + uint64(len(page.Proofs)); !page.HasMore && nextIndex > 1 && nextIndex <= latestIndex && err == nil {
+		page.HasMore = true
+		s.lostIndex.Store(nextIndex)
 	}
 	return page, errors.Join(err, decodeErr)
 }
@@ -225,7 +251,7 @@ func (s *Store) ReadState(index uint64) (*protocol.EpochState, error) {
 func (s *Store) AnswerRequest(message wire.Message) (wire.Message, error) {
 	switch request := message.(type) {
 	case *wire.EpochProofsRequest:
-		if page, err := s.ReadProofs(request.FirstIndex, MaxPageCount); len(page.Proofs) > 0 || err != nil {
+		if page, err := s.readPage(request.FirstIndex, MaxPageCount); len(page.Proofs) > 0 || err != nil {
 			return page, err
 		}
 	case *wire.ApprovedEpochRequest:

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -37,6 +38,35 @@ func TestLostKeyHidesNoEarlierCertificate(t *testing.T) {
 		requireSuccess(database.Write(storage.Entry{Key: key}))
 		if number := requireValue(Open(database, network.Chain, NewDefaultRetention())).GetLatestCertificate().Header.Number; number != expected {
 			t.Errorf("without the key %q the latest number is %d, expected %d", key, number, expected)
+		}
+	}
+}
+
+func TestNoEventIsSkippedAfterTheLossOfASession(t *testing.T) {
+	for name, getLostKeys := range map[string]func(lost session) []storage.Entry{
+		"nothing":    func(session) []storage.Entry { return nil },
+		"its record": func(lost session) []storage.Entry { return []storage.Entry{{Key: makeKey(tableSession, lost.start)}} },
+		"its record and events": func(lost session) []storage.Entry {
+			return []storage.Entry{{Key: makeKey(tableSession, lost.start)}, {Key: makeKey(tableEvent, lost.start), End: makeKey(tableEvent, lost.last+1)}}
+		},
+	} {
+		for seed := range uint64(16) {
+			database, random, lostIndex := storage.NewMemoryDatabase(), rand.New(rand.NewPCG(seed, 0)), 1+int(seed%2)
+			var store *Store
+			for number := range uint64(3) {
+				store = requireValue(OpenWithRandom(database, network.Chain, NewDefaultRetention(), random))
+				requireSuccess(store.PutCertificate(newCertificate(number + 1)))
+			}
+			previous, lost := store.sessions[lostIndex-1], store.sessions[lostIndex]
+			if entries := getLostKeys(lost); entries != nil {
+				requireSuccess(database.Write(append(entries, storage.Entry{Key: []byte(storage.RepairKey), Value: []byte{1}})...))
+			}
+			store = requireValue(OpenWithRandom(database, network.Chain, NewDefaultRetention(), random))
+			requireSuccess(store.PutCertificate(newCertificate(4)))
+			next, _ := store.GetNextSequence(previous.last)
+			if event := requireValue(store.ListEvents(previous.last, 1))[0]; (event.Sequence == next) != (name == "nothing") || next == event.Sequence && next != lost.last {
+				t.Fatalf("with the loss of %s and seed %d, the next sequence is %d and the next event %+v", name, seed, next, event)
+			}
 		}
 	}
 }

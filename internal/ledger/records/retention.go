@@ -107,7 +107,7 @@ func (s *Store) prune() error {
 	}
 	firstNumber := s.GetFirstNumber()
 	var firstSequence uint64
-	err := s.scanIntegers(makeKey(tableEvent), makeKey(tableEvent+1), func(sequence, number uint64) bool {
+	err := s.scanIntegers(makeKey(tableEvent), eventKeyEnd, func(sequence, number uint64) bool {
 		isPruned := number < firstNumber
 		if isPruned {
 			firstSequence = sequence + 1

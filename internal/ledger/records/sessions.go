@@ -1,6 +1,8 @@
 package records
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -66,16 +68,39 @@ func (s *Store) startSession(random *rand.Rand) error {
 	}); err != nil {
 		return err
 	}
-	// A damaged file may have lost the session of a stored record.
+	link, repair, err := s.loadLinks(last)
+	// A damaged file may have lost the session of a stored event.
+	if err := cmp.Or(err, s.scanIntegers(makeKey(tableEvent, last+1), eventKeyEnd, func(sequence, _ uint64) bool {
+		last = sequence
+		return true
+	})); err != nil {
+		return err
+	}
 	for _, record := range s.index.ordered {
 		last = max(last, record.Sequence)
 	}
 	start := last + minSessionDistance + random.Uint64N(maxSessionDistance-minSessionDistance)
-	s.sessions = append(s.sessions, session{start, start})
-	if err := s.database.Write(s.getSession().encode()); err != nil {
+	s.sessions, s.links[start] = append(s.sessions, session{start, start}), link
+	linkEntry := storage.Entry{Key: makeKey(tableLink, start), Value: binary.BigEndian.AppendUint64(nil, link)}
+	if err := s.database.Write(s.getSession().encode(), linkEntry, storage.Entry{Key: makeKey(tableRepair), Value: repair}); err != nil {
 		return err
 	}
 	return s.database.Sync()
+}
+
+// loadLinks returns the link of a new session after the sequence last, and the value of storage.RepairKey.
+func (s *Store) loadLinks(last uint64) (link uint64, repair []byte, _ error) {
+	s.links = map[uint64]uint64{}
+	scanErr := s.scanIntegers(makeKey(tableLink), makeKey(tableLink+1), func(start, previousLast uint64) bool {
+		s.links[start] = previousLast
+		return true
+	})
+	previousRepair, previousErr := s.database.Get(makeKey(tableRepair))
+	repair, err := s.database.Get([]byte(storage.RepairKey))
+	if bytes.Equal(repair, previousRepair) {
+		link = last
+	}
+	return link, repair, cmp.Or(scanErr, previousErr, err)
 }
 
 // getSession returns the current session. The caller holds either mutex.
@@ -91,6 +116,9 @@ func (s *Store) GetNextSequence(after uint64) (next uint64, isKnown bool) {
 		return 0, false
 	}
 	for ; after == s.sessions[index].last && index+1 < len(s.sessions); index++ {
+		if link, exists := s.links[s.sessions[index+1].start]; exists && link != after {
+			break // Events may be lost here. No stored one has the result, unless it is the next.
+		}
 		after = s.sessions[index+1].start
 	}
 	return after + 1, true

@@ -32,9 +32,14 @@ const (
 	tableMetadata    = 'm' // sequence -> Metadata
 	tableData        = 'd' // sequence -> encoded record
 	tableSession     = 's' // session.start -> session.last
+	tableLink        = 'k' // session.start -> last of the previous session, or 0 if damage may have lost its end
+	tableRepair      = 'r' // -> storage.RepairKey at the start of the current session
 	tableHighest     = 'h' // -> certificate of a block that the node may lack
 	tableLatest      = 'l' // -> latest number
 )
+
+// eventKeyEnd ends the scans of tableEvent, because storage.RepairKey has the same prefix.
+var eventKeyEnd = []byte(storage.RepairKey)
 
 // ErrConflict reports two final headers with one number, which means that the stake assumption has failed.
 var ErrConflict = errors.New("conflicting certificates")
@@ -58,9 +63,11 @@ type Store struct {
 	mutex sync.RWMutex
 	// sessions is in sequence order, and ends with the current one.
 	sessions []session
-	changed  chan struct{}
-	index    index
-	timings  []api.BlockTimings
+	// links holds tableLink.
+	links   map[uint64]uint64
+	changed chan struct{}
+	index   index
+	timings []api.BlockTimings
 }
 
 // Open loads the store, and syncs once.
@@ -74,7 +81,7 @@ func OpenWithRandom(database storage.Database, chain *protocol.Chain, retention 
 		return nil, err
 	}
 	startSession := func(store *Store) error { return store.startSession(random) }
-	return loadStore(database, chain, retention, (*Store).upgradeFormat, (*Store).loadLatestCertificate, (*Store).loadIndex, startSession, (*Store).migrate, (*Store).deleteSupersededRecords)
+	return loadStore(epochstore.Open, database, chain, retention, (*Store).upgradeFormat, (*Store).loadLatestCertificate, (*Store).loadIndex, startSession, (*Store).migrate, (*Store).deleteSupersededRecords)
 }
 
 // OpenForReading returns a store that supports only lookups of certificates and records. It converts nothing.
@@ -83,11 +90,11 @@ func OpenForReading(database storage.Database, chain *protocol.Chain) (*Store, e
 		_, err := store.readFormat()
 		return err
 	}
-	return loadStore(database, chain, NewArchiveRetention(), checkFormat, (*Store).loadLatestCertificate, (*Store).loadIndex)
+	return loadStore(epochstore.OpenForReading, database, chain, NewArchiveRetention(), checkFormat, (*Store).loadLatestCertificate, (*Store).loadIndex)
 }
 
-func loadStore(database storage.Database, chain *protocol.Chain, retention Retention, steps ...func(*Store) error) (*Store, error) {
-	epochs, err := epochstore.Open(database, chain)
+func loadStore(openEpochs func(storage.Database, *protocol.Chain) (*epochstore.Store, error), database storage.Database, chain *protocol.Chain, retention Retention, steps ...func(*Store) error) (*Store, error) {
+	epochs, err := openEpochs(database, chain)
 	if err != nil {
 		return nil, err
 	}

@@ -123,7 +123,7 @@ func TestPruningBoundsTheDatabase(t *testing.T) {
 	}
 	keyCount := 0
 	requireSuccess(database.Scan([]byte{'r'}, []byte{'s'}, func(_, _ []byte) bool { keyCount++; return true }))
-	if expected := 3 + 2*20 + 2*10 + 2*5; keyCount != expected {
+	if expected := 4 + 2*20 + 2*10 + 2*5; keyCount != expected {
 		t.Errorf("the database has %d keys, expected %d", keyCount, expected)
 	}
 	if requireValue(store.GetCertificate(lastNumber-19)) == nil || len(requireValue(store.GetVotes(lastNumber-9))) != 1 {

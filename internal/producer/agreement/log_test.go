@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"reflect"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -140,5 +141,21 @@ func TestLogOfALaterProducerSurvivesTheLossOfItsEpochs(t *testing.T) {
 	if log := openLog(history.First.Chain); log.IsLost() {
 		names, _ := fileSystem.ListFiles()
 		t.Fatalf("the intact log counts as lost, and its lock is discarded; the files are %q", names)
+	}
+}
+
+type unreadableFileSystem struct{ storage.FileSystem }
+
+func (unreadableFileSystem) ReadFile(name string) ([]byte, error) {
+	return nil, &fs.PathError{Op: "read", Path: name, Err: syscall.EIO}
+}
+
+func TestUnreadableLogCountsAsLost(t *testing.T) {
+	fileSystem, options := storage.NewMemoryFileSystem(), environment.Options{Chain: testchain.New(testchain.NewOptions()).Chain, Logger: slog.New(slog.DiscardHandler)}
+	requireSuccess(t, CreateLog(fileSystem))
+	log, err := OpenLog(environment.New(looptest.NewScheduler(1).NewLoop(), options), unreadableFileSystem{fileSystem})
+	requireSuccess(t, err)
+	if names, _ := fileSystem.ListFiles(); !log.IsLost() || !slices.Equal(names, []string{LogFileName + ".corrupt"}) {
+		t.Errorf("IsLost is %t and the files are %q, expected a lost and renamed log", log.IsLost(), names)
 	}
 }

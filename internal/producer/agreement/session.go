@@ -101,6 +101,10 @@ func NewSession(instance *instance.Instance, options *Options, dueDelay time.Dur
 		s.BuildIfReady()
 	})
 	config := ordering.Config{Schedule: s.Schedule, ProducerCount: len(s.Epoch.Producers), Self: max(s.GetOwnIndex(), 0), Passive: true}
+	if !s.IsOpen() { // Its epoch is unknown, so the signers in the log are too.
+		s.machine, _ = ordering.Start(config, nil)
+		return s
+	}
 	machine, actions := ordering.Start(config, dropSupersededReservation(options.Log.listMessages(s.ID), config.Self))
 	s.machine = machine
 	s.executeActions(actions)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/sitarapay/bucketchain/internal/ledger/epochstore"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -92,7 +93,7 @@ func LoadFinalState(directory string, chain *protocol.Chain) (*state.State, *pro
 	defer file.Close()
 	accounts, err := state.ReadSnapshotAs(bufio.NewReader(file), summary.Header)
 	if err == nil {
-		err = accounts.CheckDeposits(chain.GetEpoch(summary.Number))
+		err = accounts.CheckDeposits(epochstore.GetDepositEpoch(chain, summary.Number))
 	}
 	if err != nil {
 		return nil, nil, summary, fmt.Errorf("%s: %w", statePath, err)
