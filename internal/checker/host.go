@@ -117,7 +117,7 @@ func New(options Options) (*Host, error) {
 		return nil, err
 	}
 	h.signer, err = signer.Open(signer.Options{
-		Chain: chain, Keyring: signer.Keyring{NodeKey: directory.GetMember(self).Key, Keys: options.Keys, Indexes: options.KeyIndexes},
+		Chain: chain, IsEpochKnown: e.IsEpochKnown, Keyring: signer.Keyring{NodeKey: directory.GetMember(self).Key, Keys: options.Keys, Indexes: options.KeyIndexes},
 		Loop: e.Loop, FileSystem: options.FileSystem, Logger: e.Logger, SignPerChecker: settings.SignPerChecker, OnFatal: e.Fail,
 	})
 	if err != nil {

@@ -16,11 +16,11 @@ func TestListsAreKeptWhileTheirEpochIsUnknown(t *testing.T) {
 	network := testchain.New(options)
 	chain, epoch := network.Chain, network.Chain.GetLatestEpoch()
 	nodeKey, list := chain.GetGenesisEpoch().Hosts[0].NodeKey, network.CertifyList(network.ProposeList(100, 0, network.NewTransfer(0, 1, 1, 0)))
-	for epochHash, expectedCount := range map[protocol.Hash]int{epoch.RegistryHash: 0, {1}: 1} {
+	for isKnown, expectedCount := range map[bool]int{true: 0, false: 1} {
 		number := epoch.GetLastListVoteNumber(100) + 5
 		exported := &record{
 			ChainID: chain.ID, NodeKey: nodeKey, IsMigrated: chain.GetMigration() != nil, VotedNumber: number,
-			Sealed:           &base64Value[protocol.SealedHeader]{protocol.SealedHeader{Header: protocol.Header{IsVersion3: true, Height: number, Number: number, RegistryHash: epochHash}}},
+			Sealed:           &base64Value[protocol.SealedHeader]{protocol.SealedHeader{Header: protocol.Header{IsVersion3: true, Height: number, Number: number}}},
 			Acknowledgements: []acknowledgement{{Slot: 100}},
 			Confirmed:        []requiredList{{Hash: list.Proposal.Hash(), List: base64Value[protocol.CertifiedList]{*list}}},
 		}
@@ -28,12 +28,12 @@ func TestListsAreKeptWhileTheirEpochIsUnknown(t *testing.T) {
 		if err := ImportRecord(fileSystem, chain, nodeKey, exported.encode()); err != nil {
 			t.Fatal(err)
 		}
-		opened, err := Open(Options{FileSystem: fileSystem, Chain: chain, Keyring: Keyring{NodeKey: nodeKey}})
+		opened, err := Open(Options{FileSystem: fileSystem, Chain: chain, IsEpochKnown: func(uint64) bool { return isKnown }, Keyring: Keyring{NodeKey: nodeKey}})
 		if err != nil {
 			t.Fatal(err)
 		}
 		if opened.merge(&record{}); len(opened.record.Confirmed) != expectedCount || len(opened.record.Acknowledgements) != expectedCount {
-			t.Errorf("a vote in epoch %s keeps %d lists and %d acknowledgements, expected %d", epochHash, len(opened.record.Confirmed), len(opened.record.Acknowledgements), expectedCount)
+			t.Errorf("with a known epoch %t, an import and a start keep %d lists and %d acknowledgements, expected %d", isKnown, len(opened.record.Confirmed), len(opened.record.Acknowledgements), expectedCount)
 		}
 	}
 }

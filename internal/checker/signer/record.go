@@ -21,9 +21,6 @@ type Floors struct {
 // record restricts what a host may sign. merge only adds restrictions, so the same operation applies a change,
 // replays the log and imports another record.
 type record struct {
-	// liveSlot is the highest slot for which this process has signed, which it does only in a known epoch. It is not stored.
-	liveSlot uint64
-
 	Version int `json:"version"`
 	// ChainID is zero until the first change of a record that was created before its genesis.
 	ChainID protocol.Hash      `json:"chain_id,omitzero"`
@@ -237,26 +234,17 @@ func (r *record) merge(other *record) {
 	}
 }
 
-// prune drops the entries that the floors have made redundant, which bounds the record's size.
-func (r *record) prune(chain *protocol.Chain) {
+// prune drops the entries that the floors have made redundant, which bounds the record's size. It keeps an entry unless
+// isEpochKnown holds for the number after its slot, because an epoch that chain lacks may have a longer list window.
+func (r *record) prune(chain *protocol.Chain, isEpochKnown func(number uint64) bool) {
 	r.Acknowledgements = slices.DeleteFunc(r.Acknowledgements, func(entry acknowledgement) bool {
-		return entry.Slot < r.MinSlot || !r.isSlotOpen(chain, entry.Slot) && r.isListEpochKnown(chain, entry.Slot)
+		return entry.Slot < r.MinSlot || !r.isSlotOpen(chain, entry.Slot) && isEpochKnown(entry.Slot+1)
 	})
-	r.Confirmed = r.pruneLists(chain, r.Confirmed)
+	r.Confirmed = r.pruneLists(chain, isEpochKnown, r.Confirmed)
 }
 
-func (r *record) pruneLists(chain *protocol.Chain, lists []requiredList) []requiredList {
+func (r *record) pruneLists(chain *protocol.Chain, isEpochKnown func(number uint64) bool, lists []requiredList) []requiredList {
 	return slices.DeleteFunc(lists, func(entry requiredList) bool {
-		return chain.GetListEpoch(entry.getSlot()).GetLastListVoteNumber(entry.getSlot()) < r.getMinNumber() && r.isListEpochKnown(chain, entry.getSlot())
+		return chain.GetListEpoch(entry.getSlot()).GetLastListVoteNumber(entry.getSlot()) < r.getMinNumber() && isEpochKnown(entry.getSlot()+1)
 	})
-}
-
-// isListEpochKnown reports whether chain has the epoch of slot, whose list window may be longer than that of an earlier one.
-// A command has only the genesis, and so has a host that has lost its epochs.
-func (r *record) isListEpochKnown(chain *protocol.Chain, slot uint64) bool {
-	latest := chain.GetLatestEpoch()
-	if latest.Record == nil || slot+1 < latest.FirstNumber {
-		return true
-	}
-	return slot < r.liveSlot || r.Sealed != nil && r.Sealed.value.Header.RegistryHash == latest.RegistryHash && slot < r.Sealed.value.Header.Number
 }

@@ -28,6 +28,8 @@ var ErrRefused = errors.New("signing refused")
 // Options are a Signer's dependencies.
 type Options struct {
 	Chain *protocol.Chain
+	// IsEpochKnown reports whether Chain has the epoch of number. It is nil if Chain has every epoch.
+	IsEpochKnown func(number uint64) bool
 	Keyring
 	Loop       eventloop.Loop
 	FileSystem storage.FileSystem
@@ -87,7 +89,10 @@ func Open(options Options) (*Signer, error) {
 	if err := removeExportMarker(options.FileSystem); err != nil {
 		return nil, err
 	}
-	log, stored, err := openRecord(options.FileSystem, options.Chain, options.NodeKey, options.Logger)
+	if options.IsEpochKnown == nil {
+		options.IsEpochKnown = func(uint64) bool { return true }
+	}
+	log, stored, err := openPrunedRecord(options.FileSystem, options.Chain, options.IsEpochKnown, options.NodeKey, options.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -166,14 +171,8 @@ func newRefusal(format string, arguments ...any) error {
 // merge applies change in memory only.
 func (s *Signer) merge(change *record) {
 	s.record.merge(change)
-	for _, entry := range change.Acknowledgements {
-		s.record.liveSlot = max(s.record.liveSlot, entry.Slot)
-	}
-	for _, entry := range change.Confirmed {
-		s.record.liveSlot = max(s.record.liveSlot, entry.getSlot())
-	}
-	s.record.prune(s.options.Chain)
-	s.dueLists = s.record.pruneLists(s.options.Chain, s.dueLists)
+	s.record.prune(s.options.Chain, s.options.IsEpochKnown)
+	s.dueLists = s.record.pruneLists(s.options.Chain, s.options.IsEpochKnown, s.dueLists)
 }
 
 // apply merges change into the record and starts to make it durable.

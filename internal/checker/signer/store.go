@@ -94,7 +94,7 @@ func ImportRecord(fileSystem storage.FileSystem, chain *protocol.Chain, nodeKey 
 	}
 	stored.merge(imported)
 	stored.ChainID, stored.IsPartial = chain.ID, imported.IsPartial
-	stored.prune(chain)
+	stored.prune(chain, newCommandEpochCheck(chain))
 	if err := replaceRecord(fileSystem, log, stored); err != nil {
 		return err
 	}
@@ -167,9 +167,20 @@ func readRecord(fileSystem storage.FileSystem, logger *slog.Logger) (*storage.Fi
 	return log, merged, nil
 }
 
-// openRecord returns the host's record, compacted. If the record is lost, it returns a nil log
-// and an empty partial record. A record that its two copies cannot restore counts as lost and is renamed.
+// newCommandEpochCheck is Options.IsEpochKnown for a command, which has only the genesis file.
+func newCommandEpochCheck(chain *protocol.Chain) func(number uint64) bool {
+	latest := chain.GetLatestEpoch()
+	return func(number uint64) bool { return latest.Record == nil || number < latest.FirstNumber }
+}
+
+// openRecord is openPrunedRecord for a command.
 func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, nodeKey protocol.PublicKey, logger *slog.Logger) (*storage.FileLog, *record, error) {
+	return openPrunedRecord(fileSystem, chain, newCommandEpochCheck(chain), nodeKey, logger)
+}
+
+// openPrunedRecord returns the host's record, compacted. If the record is lost, it returns a nil log
+// and an empty partial record. A record that its two copies cannot restore counts as lost and is renamed.
+func openPrunedRecord(fileSystem storage.FileSystem, chain *protocol.Chain, isEpochKnown func(number uint64) bool, nodeKey protocol.PublicKey, logger *slog.Logger) (*storage.FileLog, *record, error) {
 	owner := &record{ChainID: chain.ID, NodeKey: nodeKey, IsPartial: true, IsMigrated: chain.GetMigration() != nil}
 	log, stored, err := readRecord(fileSystem, logger)
 	switch {
@@ -182,7 +193,7 @@ func openRecord(fileSystem storage.FileSystem, chain *protocol.Chain, nodeKey pr
 		return nil, nil, err
 	}
 	if err = cmp.Or(stored.checkOwner(chain, nodeKey), stored.migrate(chain)); err == nil {
-		stored.prune(chain)
+		stored.prune(chain, isEpochKnown)
 		err = log.Replace(stored.encode())
 	}
 	if err != nil {
