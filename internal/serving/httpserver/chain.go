@@ -99,12 +99,13 @@ func (s *Server) getCertificate(_ http.ResponseWriter, request *http.Request) (r
 		return response{}, err
 	case certificate != nil:
 		return newJSONResponse(http.StatusOK, s.encodeCertificate(certificate))
-	case number < store.GetFirstNumber():
-		return response{}, api.NewError(api.CodePruned, "number %d is below the first retained number %d", number, store.GetFirstNumber())
-	case s.producer != nil: // The records lack a certificate after damage, or after a start with a lower certificate_count.
+	case s.producer != nil: // A block keeps its certificate after the records have pruned or lost it.
 		if certificate, err := s.producer.GetBlockCertificate(number); err == nil {
 			return newJSONResponse(http.StatusOK, s.encodeCertificate(certificate))
 		}
+	}
+	if number < store.GetFirstNumber() {
+		return response{}, api.NewError(api.CodePruned, "number %d is below the first retained number %d", number, store.GetFirstNumber())
 	}
 	return response{}, api.NewError(api.CodeNotFound, "this node has no certificate of number %d; its latest is %d", number, store.GetLatestCertificate().Header.Number)
 }

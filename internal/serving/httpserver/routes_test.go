@@ -23,6 +23,8 @@ import (
 func TestEveryFailureHasAStableCode(t *testing.T) {
 	producer, checker := newFixture(t, api.RoleProducer), newFixture(t, api.RoleChecker)
 	producer.extendChain(5)
+	pruningChecker := newFixture(t, api.RoleChecker)
+	pruningChecker.extendChain(5)
 	forged := payment
 	forged.Amount++
 	falseAccusation := protocol.Encode(network.BuildBlock(network.GenesisBlock).BuildFraudProof(0))
@@ -37,7 +39,7 @@ func TestEveryFailureHasAStableCode(t *testing.T) {
 		{producer, "POST /v1/blocks/1", "", api.CodeMethodNotAllowed},
 		{producer, "GET /v1/certificates/-1", "", api.CodeBadRequest},
 		{producer, "GET /v1/certificates/6", "", api.CodeNotFound},
-		{producer, "GET /v1/certificates/2", "", api.CodePruned},
+		{pruningChecker, "GET /v1/certificates/2", "", api.CodePruned},
 		{producer, "GET /v1/votes/2", "", api.CodePruned},
 		{producer, "GET /v1/blocks/1?format=xml", "", api.CodeBadRequest},
 		{producer, "GET /v1/accounts/zz", "", api.CodeBadRequest},
@@ -285,5 +287,13 @@ func TestOpenAPIAndManualDescribeEveryRoute(t *testing.T) {
 	account := document.Components.Schemas["Account"].Properties
 	if account["address"].Type != "string" || account["address"].Pattern != "^[0-9a-f]{64}$" || account["balance"].Type != "string" {
 		t.Errorf("the schema of Account is %v", account)
+	}
+}
+
+func TestProducerServesTheCertificateOfEachStoredBlock(t *testing.T) {
+	producer := newFixture(t, api.RoleProducer)
+	producer.extendChain(5)
+	if certificate, err := producer.GetCertificate(t.Context(), 2); err != nil || certificate.Number != 2 {
+		t.Errorf("the certificate of a stored block that the records have pruned is %+v, with the error %v", certificate, err)
 	}
 }
