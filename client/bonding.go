@@ -112,10 +112,6 @@ func (c *Client) planDeposits(ctx context.Context, sender *Sender, request *Bond
 			Recipient: protocol.GetTreasuryAddress(), Amount: bonds.Epoch.Configuration.BondAmount, Deposit: &deposit,
 			Fee: request.Fee, IsFeeExact: request.IsFeeExact, AllowHighFee: request.AllowHighFee,
 		}
-		// A configuration may have changed bond_amount since the deposit.
-		if earlier, err := sender.GetPayment(payment.IdempotencyKey); err == nil && !earlier.State.IsDead() {
-			payment.Amount = earlier.Transfer.Amount
-		}
 		payments = append(payments, payment)
 	}
 	if len(payments) > 0 && memberCount+len(payments) > protocol.MaxPoolSize {

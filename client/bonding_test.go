@@ -71,3 +71,16 @@ func TestKeyWithADoubleVoteGetsNoDeposit(t *testing.T) {
 		}
 	})
 }
+
+func TestDepositIsOneOrderAtAnyBondAmount(t *testing.T) {
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newVersion3Fixture(t)
+		request, sender := f.newDepositRequest(0, 0), f.openSender(client.SenderOptions{})
+		first, err := sender.Send(f.ctx, request)
+		f.requireSuccess(err)
+		request.Amount *= 2
+		if repeated, err := sender.Send(f.ctx, request); err != nil || repeated.ID != first.ID {
+			t.Errorf("the repeat is transfer %s with the error %v, expected %s", repeated.ID, err, first.ID)
+		}
+	})
+}

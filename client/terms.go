@@ -7,10 +7,11 @@ import (
 )
 
 // haveSameIntent ignores the fee and its payer, which another device or a repeated call may choose differently.
+// It also ignores a deposit's amount, which is the bond_amount of its time.
 func haveSameIntent(a, b *protocol.Transfer) bool {
-	depositA, _ := a.GetDeposit()
+	depositA, isDeposit := a.GetDeposit()
 	depositB, _ := b.GetDeposit()
-	return a.Recipient == b.Recipient && a.Amount == b.Amount && getMemoText(a) == getMemoText(b) && depositA == depositB
+	return a.Recipient == b.Recipient && (a.Amount == b.Amount || isDeposit) && getMemoText(a) == getMemoText(b) && depositA == depositB
 }
 
 // isSponsored reports whether the sender's balance need not cover the fee of request.

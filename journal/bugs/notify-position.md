@@ -7,7 +7,7 @@
 | The local clock was ahead at a first run, and payments after the call got no webhook | Block timestamps were compared with the local start time | The start is the latest block's timestamp, less the local time since the call and 1 s. An offset cancels out, and a stale block errs early |
 | The last blocks of a predecessor had no payment, so the successor refused the position | An idle position was written only by a later block | A timer and the shutdown write it |
 | `--after` was lost if the run ended before the genesis arrived | It was stored with the chain ID | It is stored at once, with a zero start time. The format is unchanged |
-| By reading, a first run that was hours late never started | The search doubled its step into pruned blocks | An unavailable block bounds the search, and is an error only if it is the result |
+| A first run that was hours late never started | The search doubled its step into pruned blocks | An unavailable block bounds the search, and is an error only if it is the result |
 
 **Rejected.** Starting `max_clock_drift_ms` earlier. That is a minute of old payments by default, and still fails with a larger offset.
 

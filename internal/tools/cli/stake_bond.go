@@ -62,7 +62,7 @@ func newStakeBondCommand() *cobra.Command {
 		switch {
 		case bondings == nil:
 			return err
-		case errors.Is(err, client.ErrDepositSpent), errors.Is(err, client.ErrKeyReused):
+		case errors.Is(err, client.ErrDepositSpent):
 			err = fmt.Errorf("%w; to bond the keys again, pass --round %d", err, request.Round+1)
 		case err != nil:
 			err = fmt.Errorf("%w; repeating the command never pays twice", err)
