@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { BucketchainError, buildPayment, createKeySponsor, formatPreparedPayment, MemoryStorage, parsePreparedPayment, signPreparedPayment, submitPayment, Wallet, type BuildOptions, type PaymentRequest, type PreparedPayment, type Signer, type Sponsor, type SponsorshipRequest, type SubmitOptions } from '../src/node.ts';
+import { BucketchainError, buildPayment, createHttpSponsor, createKeySponsor, formatPreparedPayment, MemoryStorage, parsePreparedPayment, signPreparedPayment, submitPayment, Wallet, type BuildOptions, type PaymentRequest, type PreparedPayment, type Signer, type Sponsor, type SponsorshipRequest, type SubmitOptions } from '../src/node.ts';
 import { verifyTransfer, verifyTransferSignature } from '../src/protocol/transfer.ts';
 import { getLatestEpoch } from '../src/protocol/chain.ts';
 import { HISTORY_PATH } from './support/manual-network.ts';
@@ -93,6 +93,17 @@ test('a sponsor needs version 3, and an account that covers the fee', async () =
   const network = createNetwork();
   const sponsor = createKeySponsor(await network.openClient(), getTestSigner(5000));
   await assert.rejects((await openWallet(network, {}, { sponsor })).send(ORDER), { code: 'sponsor_refused', message: /has 0/ });
+});
+
+test('only status 403 of a sponsor service removes a payment', async () => {
+  for (const status of [404, 422, 403]) {
+    const network = createNetwork();
+    const sponsor = createHttpSponsor('http://sponsor.test', { fetch: () => Promise.resolve(new Response('{}', { status })) });
+    const wallet = await openWallet(network, {}, { sponsor });
+    const outcome = await wallet.send(ORDER, { timeoutMs: 2000 }).then(({ state }) => state, (error: unknown) => (error as BucketchainError).code);
+    assert.equal(outcome, status === 403 ? 'sponsor_refused' : 'queued');
+    assert.equal((await wallet.getPayment(ORDER.idempotencyKey))?.state, status === 403 ? undefined : 'queued');
+  }
 });
 
 test('a sponsor refuses once its account has been emptied', async () => {

@@ -82,7 +82,8 @@ async function callSponsor<T>(operation: () => Promise<T>): Promise<T> {
   try {
     return await operation();
   } catch (error) {
-    const isDown = hasErrorCode(error, 'unavailable') && !(error instanceof EndpointError && error.isDenial);
+    // Only 403 is a refusal. A proxy without a backend may answer 404, and a service with a new key answers 422.
+    const isDown = hasErrorCode(error, 'unavailable') && !(error instanceof EndpointError && error.status === 403);
     throw new BucketchainError(isDown ? 'unavailable' : 'sponsor_refused', `the sponsor ${isDown ? 'is unavailable' : 'does not pay the fee'}, so nothing was signed: ${describeError(error)}`);
   }
 }
