@@ -99,6 +99,15 @@ func (b *budget) computeSpareBalance() (spare, requestCount uint64) {
 	return spare, requestCount
 }
 
+// isReservationUnaffordable reports whether the balance covers the waiting requests only without a reservation's fee. The caller holds the mutex.
+func (b *budget) isReservationUnaffordable() bool {
+	var cost uint64
+	for call := range b.sender.scheduler.calls {
+		cost = addSaturating(cost, call.unsignedCost)
+	}
+	return cost <= b.unspentBalance && b.unspentBalance-cost < b.getInternalCost()
+}
+
 // isBatchFunded reports whether available covers the unsigned requests of call and their reservation. The caller holds the mutex.
 func (b *budget) isBatchFunded(call *signingCall, available uint64) bool {
 	if available < call.unsignedCost {

@@ -129,7 +129,7 @@ func (d *scheduler) schedulePayments(call *signingCall, unsigned []*PaymentReque
 		return 0, errSenderBusy
 	}
 	references := d.listWaitingReferences()
-	if len(references) < minReservedCount {
+	if len(references) < minReservedCount || s.budget.isReservationUnaffordable() {
 		return 1, nil
 	}
 	s.reservations.signReservation(references)
