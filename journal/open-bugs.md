@@ -1,6 +1,6 @@
 # Untried leads and gaps in the checks
 
-The [known issues](../docs/known-issues.md) list each open cause with its expected-failure test. This file has what lacks such a test.
+The [known issues](../README.md#known-issues) list each open cause with its expected-failure test. This file has what lacks such a test.
 
 ## Untried leads
 

@@ -31,7 +31,7 @@ Rule 3 had two simpler forms. If the first sum counts, a dishonest host voids a 
 nothing ever does once the round trip exceeds the round.
 
 Any host may be a collector. A request first made a summing host pass over the pool: 2.7 ms and 1.8 MB for a pinned host of 20,000, so 70 dishonest hosts could occupy its loop.
-It now caches its leaves for each route of the last three epochs, and a request takes 1 µs (the mean of 200, one run). The shares of colluding leaves remain [a known issue](../docs/known-issues.md).
+It now caches its leaves for each route of the last three epochs, and a request takes 1 µs (the mean of 200, one run). The shares of colluding leaves remain [a known issue](../README.md#known-issues).
 
 ## Safety argument
 

@@ -52,7 +52,7 @@ It claims a quorum only if that stake already suffices for every header that doe
 With 300 simulated hosts, one of them down, the producers forwarded 1,340 results in 3 s before, and none now. The sort of the clock answers still took 30% of a producer's loop in that run, so its result now stands for 25 µs per host.
 
 **The filter does not bound what dishonest hosts cause.** A coordinator verifies neither the seals nor the lists in a group, so one that names a nonexistent list or header goes to every requester, with a bitmap of 2.5 KB.
-Passing only what the coordinator has verified would delay a real list by at least a round, while finality may already have resumed. It is a [known issue](../docs/known-issues.md).
+Passing only what the coordinator has verified would delay a real list by at least a round, while finality may already have resumed. It is a [known issue](../README.md#known-issues).
 
 The seeds' pools are too small to reach these limits. A copy that filtered every round, queried 1 or 2 leaves in a round, and kept a sort for 10 ms per host passed 200 seeds with `-leaves`, and 100 with `-churn` too. So did `restart-all`, `old-disk` and `empty-disk` on real processes with 30 leaves.
 

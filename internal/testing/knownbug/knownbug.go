@@ -1,4 +1,4 @@
-// Package knownbug marks the test of an open bug as an expected failure. docs/known-issues.md names each such test.
+// Package knownbug marks the test of an open bug as an expected failure. The README's known issues name each such test.
 package knownbug
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func ExpectFailure(t testing.TB, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatal("the expected failure did not occur: assert the behavior directly, and remove the row from docs/known-issues.md")
+		t.Fatal("the expected failure did not occur: assert the behavior directly, and remove the row from the README's known issues")
 	}
 	t.Logf("expected failure: %v", violation)
 }

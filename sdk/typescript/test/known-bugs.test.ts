@@ -1,4 +1,4 @@
-// Each test asserts the right behavior, and passes only while that assertion fails. docs/known-issues.md describes the bugs.
+// Each test asserts the right behavior, and passes only while that assertion fails. The README's known issues describe the bugs.
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { MemoryStorage } from '../src/index.ts';
