@@ -34,4 +34,8 @@ A header with the wrong epoch and the right producers is still accepted, because
 
 **Cost.** A node that is over one lead behind answers `not_ready` to every later proof, even if no epoch has begun since. Hosts do not pass on a header whose number they know to be false; its fraud proof spreads it.
 
-**Limit.** Replaced producers can still sign real double seals of their own heights, which count toward the 1,024 that a node keeps.
+## Records of their own heights
+
+Replaced producers can still sign any number of invalid or double headers for the heights that they had. Those could evict every later fraud proof, and use up the 1,024 double seals that a node keeps.
+A proof below the final height now evicts only lower heights, unless its header is final. A double seal within 16 heights of the final one is stored beyond the limit, which costs at most one record for each height.
+`TestRecordsOfOldHeightsDisplaceNoLaterOnes` shows both.

@@ -79,8 +79,12 @@ func (x *index) remove(record *Metadata) {
 }
 
 // selectEvictions returns the oldest records of record's group that must go for record to fit in budget.
-func (x *index) selectEvictions(record *Metadata, budget int64) []*Metadata {
+// isByHeight selects the lowest heights in place of the lowest sequences.
+func (x *index) selectEvictions(record *Metadata, budget int64, isByHeight bool) []*Metadata {
 	members := x.groups[getGroupKey(record.Key)]
+	if isByHeight && members.charge+record.getCharge() > budget {
+		members.records = slices.SortedStableFunc(slices.Values(members.records), func(a, b *Metadata) int { return cmp.Compare(a.Key.Height, b.Key.Height) })
+	}
 	count := 0
 	for charge := members.charge + record.getCharge(); charge > budget && count < len(members.records); count++ {
 		charge -= members.records[count].getCharge()

@@ -18,6 +18,8 @@ import (
 const (
 	// MaxDoubleSealCount is the count of heights whose double seal is kept.
 	MaxDoubleSealCount = 1024
+	// recentHeightCount heights around the latest final one are exempt from it, because replaced producers can fill it with their own heights.
+	recentHeightCount = 16
 	// MaxEvidencePerHost is the count of double votes, and of double lists, that is kept for one host.
 	MaxEvidencePerHost = 4
 )
@@ -49,9 +51,15 @@ func GetEvidenceKey(chain *protocol.Chain, evidence *protocol.Evidence) wire.Rec
 	return key
 }
 
-// PutFraudProof stores proof with the fraud that it demonstrates, and syncs. It reports false if its key is stored already.
+// PutFraudProof stores proof with the fraud that it demonstrates, and syncs. It reports false if its key is stored already,
+// or if it would displace a proof of a later height and its header is not final: replaced producers can sign any number for their own heights.
 func (s *Store) PutFraudProof(proof *protocol.FraudProof, fraud *protocol.FraudError) (isNew bool, err error) {
 	key := GetFraudProofKey(proof)
+	if !s.IsFraudProofRetained(key, len(protocol.Encode(proof))) {
+		if isFinal, err := s.HasFinalHeader(key.Height, key.Hash); !isFinal {
+			return false, err
+		}
+	}
 	return s.syncIfNew(s.putRecord(&Metadata{Key: key, Fraud: fraud}, proof, s.getFraudBudget(key)))
 }
 
@@ -115,7 +123,7 @@ func (s *Store) putRecord(record *Metadata, value protocol.Encodable, budget int
 		{Key: makeKey(tableMetadata, record.Sequence), Value: metadata},
 		{Key: makeKey(tableData, record.Sequence), Value: data},
 	}
-	evictions := s.index.selectEvictions(record, budget)
+	evictions := s.index.selectEvictions(record, budget, record.Key.Kind.IsFraudProof() && record.Key.Height < s.latest.Load().Header.Height)
 	for _, evicted := range evictions {
 		entries = append(entries, storage.Entry{Key: makeKey(tableMetadata, evicted.Sequence)}, storage.Entry{Key: makeKey(tableData, evicted.Sequence)})
 	}
@@ -159,7 +167,9 @@ func (s *Store) IsStorable(key wire.RecordKey) bool {
 	limit := math.MaxInt
 	switch key.Kind {
 	case wire.KindDoubleSeal:
-		limit = MaxDoubleSealCount
+		if finalHeight := s.latest.Load().Header.Height; max(key.Height, finalHeight)-min(key.Height, finalHeight) > recentHeightCount {
+			limit = MaxDoubleSealCount
+		}
 	case wire.KindDoubleVote, wire.KindDoubleList:
 		limit = MaxEvidencePerHost
 	}
