@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/url"
@@ -16,7 +17,10 @@ const (
 	invoiceScheme     = "bucketchain:"
 	maxInvoiceURISize = 1024
 	// maxInvoiceExpiry is the end of the year 9999, in Unix seconds.
-	maxInvoiceExpiry = 253_402_300_799
+	maxInvoiceExpiry    = 253_402_300_799
+	invoiceStartTimeout = 2 * time.Second
+	// maxInvoiceClockError is how far the clock of a merchant without an endpoint may be ahead.
+	maxInvoiceClockError = time.Minute
 )
 
 // invoiceReferencePattern has no space, so the memo of a refund never names an invoice.
@@ -24,6 +28,15 @@ var invoiceReferencePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:/#-]{
 
 // lineBreakPattern matches what a mail program or a document inserts into a long URI.
 var lineBreakPattern = regexp.MustCompile(`[ \t]*[\r\n][ \t]*`)
+
+// wrappingClass matches the white space, invisible marks, quotes and brackets that surround a pasted URI.
+const wrappingClass = `[\t-\r \x{85}\x{a0}\x{61c}\x{1680}\x{2000}-\x{200f}\x{2018}-\x{201f}\x{2028}-\x{202f}\x{205f}-\x{2069}\x{3000}\x{feff}«»<>()\[\]"'\x60]`
+
+var (
+	wrappingPattern = regexp.MustCompile(`^` + wrappingClass + `+|` + wrappingClass + `+$`)
+	// fragmentPattern matches a fragment. It leaves one after the reference, which may be part of that.
+	fragmentPattern = regexp.MustCompile(`([?&](?:amount|expires|start_ms|chain)=[0-9A-Za-z]+)#.*$`)
+)
 
 // ErrInvalidInvoice is wrapped by the error for a malformed invoice, or one of another chain.
 var ErrInvalidInvoice = errors.New("the payment request is not valid")
@@ -38,6 +51,9 @@ type Invoice struct {
 	Reference string
 	// Expiry is the first whole second in which a payment is late.
 	Expiry time.Time
+	// Start is the first millisecond in which a transfer can be a payment of the invoice. Set it to Client.ReadInvoiceStart.
+	// If it is zero, any earlier transfer with the reference as its memo counts too.
+	Start time.Time
 }
 
 func (i *Invoice) validate() error {
@@ -50,6 +66,8 @@ func (i *Invoice) validate() error {
 		return fmt.Errorf("%w: the reference is %.80q, expected 1 to 64 ASCII letters and digits, and after the first also any of ._:/#-", ErrInvalidInvoice, i.Reference)
 	case i.Expiry.Unix() < 1 || i.Expiry.Unix() > maxInvoiceExpiry:
 		return fmt.Errorf("%w: the expiry is %d, expected Unix seconds from 1 to %d", ErrInvalidInvoice, i.Expiry.Unix(), int64(maxInvoiceExpiry))
+	case !i.Start.IsZero() && (i.Start.UnixMilli() < 1 || i.Start.Unix() > maxInvoiceExpiry):
+		return fmt.Errorf("%w: the start is %d, expected Unix milliseconds from 1 to the year 9999", ErrInvalidInvoice, i.Start.UnixMilli())
 	}
 	return nil
 }
@@ -59,16 +77,33 @@ func (i *Invoice) EncodeURI() (string, error) {
 	if err := i.validate(); err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("%s%s?amount=%d&reference=%s&expires=%d&chain=%s", invoiceScheme, i.Recipient, i.Amount, url.QueryEscape(i.Reference), i.Expiry.Unix(), i.ChainID), nil
+	var start string
+	if !i.Start.IsZero() {
+		start = fmt.Sprint("&start_ms=", i.Start.UnixMilli())
+	}
+	return fmt.Sprintf("%s%s?amount=%d&reference=%s&expires=%d%s&chain=%s", invoiceScheme, i.Recipient, i.Amount, url.QueryEscape(i.Reference), i.Expiry.Unix(), start, i.ChainID), nil
 }
 
-// ParseInvoice is the inverse of EncodeURI. It ignores unknown parameters, line breaks, and white space, quotes and angle brackets around the URI.
+// ReadInvoiceStart returns the Start of a new invoice: the millisecond after the latest final block, which no payment of that
+// invoice precedes, whatever the local clock says. If no endpoint answers in time, it is at most a minute before the local time.
+func (c *Client) ReadInvoiceStart(ctx context.Context) time.Time {
+	ctx, cancel := context.WithTimeout(ctx, invoiceStartTimeout)
+	defer cancel()
+	_, err := c.RefreshLatestCertificate(ctx)
+	startMS := int64(c.GetLatestCertificate().Header.TimestampMS) + 1
+	if err != nil {
+		startMS = max(startMS, time.Now().Add(-maxInvoiceClockError).UnixMilli())
+	}
+	return time.UnixMilli(startMS).UTC()
+}
+
+// ParseInvoice is the inverse of EncodeURI. It ignores unknown parameters, line breaks, a fragment, and white space, invisible marks, quotes and brackets around the URI.
 func ParseInvoice(text string) (*Invoice, error) {
 	if len(text) > maxInvoiceURISize {
 		return nil, fmt.Errorf("%w: it has %d bytes, the maximum is %d", ErrInvalidInvoice, len(text), maxInvoiceURISize)
 	}
-	uri := lineBreakPattern.ReplaceAllString(strings.Trim(text, " \t\r\n\u00a0\u200b\ufeff<>\"'`\u2018\u2019\u201c\u201d"), "")
-	invoice, err := parseInvoiceFields(strings.ReplaceAll(uri, "&amp;", "&"))
+	uri := lineBreakPattern.ReplaceAllString(wrappingPattern.ReplaceAllString(text, ""), "")
+	invoice, err := parseInvoiceFields(fragmentPattern.ReplaceAllString(strings.ReplaceAll(uri, "&amp;", "&"), "$1"))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidInvoice, err)
 	}
@@ -104,6 +139,13 @@ func parseInvoiceFields(uri string) (_ *Invoice, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("the expiry is %q, expected Unix seconds", values.Get("expires"))
 	}
+	if starts := values["start_ms"]; len(starts) > 0 {
+		startMS, err := strconv.ParseUint(starts[0], 10, 63)
+		if err != nil || len(starts) > 1 {
+			return nil, fmt.Errorf("the start is %q, expected Unix milliseconds once", strings.Join(starts, ","))
+		}
+		invoice.Start = time.UnixMilli(int64(startMS)).UTC()
+	}
 	if invoice.ChainID, err = protocol.ParseHash(values.Get("chain")); err != nil {
 		return nil, fmt.Errorf("the chain: %w", err)
 	}
@@ -130,6 +172,6 @@ func (c *Client) BuildInvoiceRequest(invoice *Invoice) (PaymentRequest, error) {
 	}
 	return PaymentRequest{
 		IdempotencyKey: fmt.Sprintf("bucketchain-request/%s/%s", invoice.Recipient, invoice.Reference),
-		Recipient:      invoice.Recipient, Amount: invoice.Amount, Memo: invoice.Reference, Deadline: invoice.Expiry.Truncate(time.Second),
+		Recipient:      invoice.Recipient, Amount: invoice.Amount, Memo: invoice.Reference, Deadline: invoice.Expiry.Truncate(time.Second), start: invoice.Start,
 	}, nil
 }

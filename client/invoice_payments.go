@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -50,12 +51,14 @@ func NewInvoiceLedger(receipts []*Receipt) *InvoiceLedger {
 	return ledger
 }
 
-// MatchPayments returns the payments of invoice, oldest first.
+// MatchPayments returns the payments of invoice, oldest first. A transfer before its Start is none, and is not due back: it may have paid something else.
 // With every receipt of its recipient since it was made, as in a statement, the outcomes are final.
 // With fewer, a duplicate can appear as OutcomePaid, but the transfer that paid never appears as anything else.
 func (l *InvoiceLedger) MatchPayments(invoice *Invoice) (payments []InvoicePayment) {
 	for _, receipt := range l.receipts[ledgerKey{invoice.Recipient, invoice.Reference}] {
-		payments = append(payments, InvoicePayment{Receipt: receipt, Refund: l.findRefund(receipt)})
+		if !receipt.precedesTime(invoice.Start) {
+			payments = append(payments, InvoicePayment{Receipt: receipt, Refund: l.findRefund(receipt)})
+		}
 	}
 	// A successor chain starts its numbers again, but its timestamps follow its predecessor's.
 	slices.SortFunc(payments, func(first, second InvoicePayment) int {
@@ -69,7 +72,7 @@ func (l *InvoiceLedger) MatchPayments(invoice *Invoice) (payments []InvoicePayme
 		switch payment := &payments[index]; {
 		case payment.Receipt.Proof.Transfer.Amount != invoice.Amount:
 			payment.Outcome = OutcomeWrongAmount
-		case payment.Receipt.Certificate.Header.TimestampMS/1000 >= uint64(invoice.Expiry.Unix()):
+		case !payment.Receipt.precedesTime(invoice.Expiry.Truncate(time.Second)):
 			payment.Outcome = OutcomeLate
 		default:
 			payment.Outcome, next = next, OutcomeDuplicate
@@ -77,6 +80,26 @@ func (l *InvoiceLedger) MatchPayments(invoice *Invoice) (payments []InvoicePayme
 	}
 	return payments
 }
+
+// precedesTime compares the timestamp of the receipt's block with limit, in whole milliseconds.
+func (r *Receipt) precedesTime(limit time.Time) bool {
+	return r.Certificate.Header.TimestampMS < uint64(max(limit.UnixMilli(), 0))
+}
+
+// checkTime fails unless the executed transfer of payment was in time for the request.
+func (r *PaymentRequest) checkTime(payment *Payment) error {
+	switch receipt := payment.Receipt; {
+	case receipt == nil:
+	case receipt.precedesTime(r.start):
+		return fmt.Errorf("%w: transfer %s precedes the payment request, whose reference was used before", ErrKeyReused, payment.ID)
+	case !r.Deadline.IsZero() && !receipt.precedesTime(r.Deadline):
+		return fmt.Errorf("%w: transfer %s does not pay it, and its recipient owes a refund", ErrPaidLate, payment.ID)
+	}
+	return nil
+}
+
+// CanonicalizeMemo returns the form in which an InvoiceLedger compares a memo, without its reference, with Invoice.Reference.
+func CanonicalizeMemo(memo string) string { return foldText(memo) }
 
 func (l *InvoiceLedger) findRefund(payment *Receipt) *Receipt {
 	request, _ := BuildRefundRequest(payment)
@@ -98,11 +121,14 @@ func BuildRefundRequest(payment *Receipt) (PaymentRequest, error) {
 	return PaymentRequest{IdempotencyKey: "refund/" + payment.ID.String(), Recipient: transfer.Sender.Address(), Amount: transfer.Amount, Memo: "refund of " + payment.ID.String()}, nil
 }
 
-// CheckReceipt returns nil if receipt proves a payment with the invoice's terms before its expiry.
+// CheckReceipt returns nil if receipt proves a payment with the invoice's terms between its start and its expiry.
 // One receipt cannot show that another payer was first.
 func (i *Invoice) CheckReceipt(receipt *Receipt) error {
 	if err := (&Expectation{Recipient: i.Recipient, Amount: i.Amount, Memo: &i.Reference}).Check(receipt); err != nil {
 		return err
+	}
+	if receipt.precedesTime(i.Start) {
+		return fmt.Errorf("%w: it precedes the payment request", ErrUnexpectedPayment)
 	}
 	if payments := NewInvoiceLedger([]*Receipt{receipt}).MatchPayments(i); len(payments) == 0 {
 		return fmt.Errorf("%w: its sender is the recipient", ErrUnexpectedPayment)

@@ -18,6 +18,7 @@ import (
 func TestInvoiceURIs(t *testing.T) {
 	var vectors struct {
 		Canonical  string
+		WithStart  string `json:"with_start"`
 		Equivalent []string
 		Invalid    map[string]string
 	}
@@ -33,6 +34,11 @@ func TestInvoiceURIs(t *testing.T) {
 		if uri, err := invoice.EncodeURI(); err != nil || uri != vectors.Canonical || invoice.Amount != 1250 || invoice.Reference != "INV/2030#7" || invoice.Expiry.Unix() != 1_900_000_000 {
 			t.Errorf("%q parses as %+v with URI %q and error %v", text, invoice, uri, err)
 		}
+	}
+	if invoice, err := client.ParseInvoice(vectors.WithStart); err != nil || invoice.Start.UnixMilli() != 1_899_999_100_001 {
+		t.Errorf("the URI with a start parses as %+v with error %v", invoice, err)
+	} else if uri, _ := invoice.EncodeURI(); uri != vectors.WithStart {
+		t.Errorf("the URI is %s, expected %s", uri, vectors.WithStart)
 	}
 	vectors.Invalid[vectors.Canonical+"&label="+strings.Repeat("x", 1024)] = "1024"
 	for length := range len(vectors.Canonical) {
@@ -145,6 +151,69 @@ func TestInvoicePaymentsAreMatchedAndRefundedOnce(t *testing.T) {
 		receipts[3].Proof.Result = protocol.ResultFailed
 		if _, err := client.BuildRefundRequest(receipts[3]); err == nil || len(client.NewInvoiceLedger(receipts[3:4]).MatchPayments(invoice)) > 0 {
 			t.Error("a failed transfer is a payment, or can be refunded")
+		}
+	})
+}
+
+func TestTransferBeforeAnInvoicesStartDoesNotPayIt(t *testing.T) {
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		invoice := f.newInvoice(time.Hour)
+		pay := func(account uint64) (client.Payment, error) {
+			request, err := f.openClient().BuildInvoiceRequest(invoice)
+			f.requireSuccess(err)
+			return f.payFromNewStore(account, request)
+		}
+		earlier, err := pay(0)
+		f.requireSuccess(err)
+		invoice.Start = f.openClient().ReadInvoiceStart(f.ctx)
+		if _, err := pay(0); !errors.Is(err, client.ErrKeyReused) || invoice.CheckReceipt(earlier.Receipt) == nil {
+			t.Errorf("the earlier payer has error %v, expected ErrKeyReused and a refused receipt", err)
+		}
+		later, err := pay(2)
+		f.requireSuccess(err)
+		payments := client.NewInvoiceLedger([]*client.Receipt{earlier.Receipt, later.Receipt}).MatchPayments(invoice)
+		if expected := []client.InvoicePayment{{Receipt: later.Receipt, Outcome: client.OutcomePaid}}; !slices.Equal(payments, expected) {
+			t.Errorf("the payments are %+v, expected %+v", payments, expected)
+		}
+	})
+}
+
+func TestPayerLearnsThatAStallMadeItsPaymentLate(t *testing.T) {
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixtureWithInterval(t, time.Second)
+		request, err := f.openClient().BuildInvoiceRequest(f.newInvoice(15 * time.Second))
+		f.requireSuccess(err)
+		f.SetHalted(true)
+		defer time.AfterFunc(20*time.Second, func() { f.SetHalted(false) }).Stop()
+		if payment, err := f.payFromNewStore(0, request); payment.State != client.StateFinal || !errors.Is(err, client.ErrPaidLate) {
+			t.Errorf("the payment is %s with error %v, expected final with ErrPaidLate", payment.State, err)
+		}
+	})
+}
+
+func TestRunningSenderRefusesAnInvoiceOnlyByTheChainsTime(t *testing.T) {
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixtureWithInterval(t, time.Second)
+		lightClient := f.openClient()
+		sender, err := lightClient.OpenSender(f.ctx, protocol.DeriveTestAccountKey(0), client.SenderOptions{})
+		f.requireSuccess(err)
+		defer sender.Close()
+		f.sendPayment(sender, "earlier", 1)
+		f.SetHalted(true)
+		time.Sleep(30 * time.Second)
+		f.SetHalted(false)
+		invoice := f.newInvoice(20 * time.Second)
+		_, err = lightClient.RefreshLatestCertificate(f.ctx)
+		f.requireSuccess(err)
+		for _, expected := range []error{nil, client.ErrTooLate} {
+			request, err := lightClient.BuildInvoiceRequest(invoice)
+			f.requireSuccess(err)
+			if _, err := sender.Send(f.ctx, request); !errors.Is(err, expected) {
+				t.Fatalf("invoice %s has error %v, expected %v", invoice.Reference, err, expected)
+			}
+			invoice.Reference += "0"
+			time.Sleep(25 * time.Second)
 		}
 	})
 }

@@ -59,6 +59,8 @@ var (
 	ErrHighFee = errors.New("the fee is implausibly high")
 	// ErrTooLate reports an unpaid request whose PaymentRequest.Deadline has passed.
 	ErrTooLate = errors.New("the payment request has expired")
+	// ErrPaidLate accompanies a payment in StateFinal whose block is not before PaymentRequest.Deadline, as after a stall.
+	ErrPaidLate = errors.New("the money moved after the payment request had expired")
 	// ErrUnknownPayment reports an idempotency key that names no payment.
 	ErrUnknownPayment = errors.New("no payment has the idempotency key")
 	// ErrTooManyPayments reports that the sender already tracks its maximum of open payments.
@@ -102,6 +104,8 @@ type PaymentRequest struct {
 	Deposit *protocol.Deposit
 	// prepared is the only transfer that a request of SubmitPayment may send.
 	prepared *protocol.Transfer
+	// start is the Invoice.Start of a request of BuildInvoiceRequest.
+	start time.Time
 	// minNonce is the least nonce that BuildPayment gives the transfer.
 	minNonce uint64
 }

@@ -180,13 +180,18 @@ func (s *Sender) Close() {
 func (s *Sender) Address() protocol.Address { return s.address }
 
 // Send is Start followed by Wait. The error is nil only if the payment's receipt proves that the money moved.
-// After ErrNotExecuted, repeat the request with AllowRetry, and after any other error unchanged. Never use a new key.
+// After ErrNotExecuted, repeat the request with AllowRetry, and after any other error unchanged, unless
+// the payment is in StateFinal, as with ErrPaidLate. Never use a new key.
 func (s *Sender) Send(ctx context.Context, request PaymentRequest) (Payment, error) {
 	started, err := s.startPayment(ctx, request)
 	if err != nil {
 		return Payment{}, err
 	}
-	return started.waitUntilClosed(ctx)
+	payment, err := started.waitUntilClosed(ctx)
+	if err == nil {
+		err = request.checkTime(&payment)
+	}
+	return payment, err
 }
 
 // Start signs the transfer, stores it and starts sending it. For a known idempotency key it returns that payment.

@@ -76,6 +76,7 @@ func (s *Sender) startPayments(ctx context.Context, call *signingCall) ([]*track
 		err = ctx.Err()
 	}
 	if err == nil {
+		s.refreshIfDeadlineIsNear(ctx, unsigned)
 		trackers, err = s.waitUntilSigned(ctx, call, prepared)
 	}
 	if err != nil {
@@ -202,7 +203,7 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 		if err := s.preparedNonces.checkRequest(request, index == 0); err != nil {
 			return err
 		}
-		if s.computeLastNumber(request.Deadline) <= s.reader.estimateLatestNumber() {
+		if s.computeLastNumber(request.Deadline) <= s.client.getLatestNumber() {
 			return fmt.Errorf("%w at %s", ErrTooLate, request.Deadline.UTC().Format(time.RFC3339))
 		}
 		if !call.isBatch {

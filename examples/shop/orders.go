@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -20,8 +21,10 @@ const (
 
 type order struct {
 	URI string `json:"uri"`
-	// PaidBy is the ID of the first notified transfer that met the terms.
+	// PaidBy is the ID of the chain's first transfer that met the terms, among those that the shop knows.
 	PaidBy *protocol.Hash `json:"paid_by"`
+	// Position is the timestamp, block number and index of that transfer. It is zero, which precedes all others, once a statement has proved it first.
+	Position [3]int64 `json:"position"`
 }
 
 // formatOrderKey hashes the reference, because a webhook's is a memo that a stranger has chosen.
@@ -65,6 +68,7 @@ func (s *shop) createOrder(request *http.Request) (any, error) {
 		return nil, fmt.Errorf("the parameter amount: %w", err)
 	}
 	invoice := client.Invoice{ChainID: s.light.Chain().ID, Recipient: s.address, Amount: amount, Reference: request.PathValue("reference"), Expiry: time.Now().Add(orderLifetime)}
+	invoice.Start = s.light.ReadInvoiceStart(request.Context())
 	return s.updateOrder(request, invoice.Reference, func(stored *order) (err error) {
 		if stored.URI == "" {
 			stored.URI, err = invoice.EncodeURI()
@@ -77,7 +81,7 @@ func (s *shop) getOrder(request *http.Request) (any, error) {
 	return s.loadOrder(formatOrderKey(request.PathValue("reference")))
 }
 
-// receivePayment marks an order as paid. A repeated webhook changes nothing, and the reconciliation finds every other payment.
+// receivePayment marks an order as paid. Webhooks can repeat and arrive in any order, and the reconciliation finds every other payment.
 func (s *shop) receivePayment(request *http.Request) (any, error) {
 	body, err := io.ReadAll(request.Body)
 	if err != nil {
@@ -89,22 +93,25 @@ func (s *shop) receivePayment(request *http.Request) (any, error) {
 	var event struct {
 		Timestamp time.Time
 		Data      struct {
-			ID              protocol.Hash
-			Recipient, Memo string
-			Amount          uint64 `json:"amount,string"`
+			ID            protocol.Hash
+			Number, Index int64
+			Recipient     string
+			Memo          string `json:"canonical_memo"`
+			Amount        uint64 `json:"amount,string"`
 		}
 	}
 	if err := json.Unmarshal(body, &event); err != nil {
 		return nil, err
 	}
 	payment := &event.Data
+	position := [3]int64{event.Timestamp.UnixMilli(), payment.Number, payment.Index}
 	return s.updateOrder(request, payment.Memo, func(stored *order) error {
-		if stored.URI == "" || stored.PaidBy != nil {
+		if stored.URI == "" || stored.PaidBy != nil && slices.Compare(stored.Position[:], position[:]) <= 0 {
 			return nil
 		}
 		invoice, err := client.ParseInvoice(stored.URI)
-		if err == nil && payment.Recipient == invoice.Recipient.String() && payment.Amount == invoice.Amount && event.Timestamp.Before(invoice.Expiry) {
-			stored.PaidBy = &payment.ID
+		if err == nil && payment.Recipient == invoice.Recipient.String() && payment.Amount == invoice.Amount && !event.Timestamp.Before(invoice.Start) && event.Timestamp.Before(invoice.Expiry) {
+			stored.PaidBy, stored.Position = &payment.ID, position
 		}
 		return err
 	})

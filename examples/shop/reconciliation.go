@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/protocol"
 )
 
 // reconciliation explains the closing balance: it is Opening + Sales + Unmatched + RefundsDue - Fees - Withdrawals.
@@ -16,9 +17,9 @@ type reconciliation struct {
 	Fees        uint64 `json:"fees"`
 	Withdrawals uint64 `json:"withdrawals"`
 	Closing     uint64 `json:"closing"`
-	// RefundURIs are the arguments for 'bucketchain wallet refund'.
+	// RefundURIs are the arguments for 'bucketchain wallet refund --own-uri'.
 	RefundURIs []string `json:"refund_uris"`
-	// Discrepancies are the orders whose stored payment is not the chain's, as while a webhook is on its way.
+	// Discrepancies are the orders whose stored payment was not the chain's, as while a webhook is on its way. The reconciliation stores the true one.
 	Discrepancies []string `json:"discrepancies"`
 }
 
@@ -51,17 +52,27 @@ func (s *shop) reconcileOrders(request *http.Request) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		result.addOrder(stored, invoice.Reference, ledger.MatchPayments(invoice))
+		if paidBy := result.addOrder(stored, invoice.Reference, ledger.MatchPayments(invoice)); paidBy != nil {
+			if _, err := s.updateOrder(request, invoice.Reference, func(stored *order) error {
+				stored.PaidBy, stored.Position = paidBy, [3]int64{}
+				return nil
+			}); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return result, nil
 }
 
-func (r *reconciliation) addOrder(stored order, reference string, payments []client.InvoicePayment) {
+// addOrder returns the ID of the transfer that paid the order if the order lacks it, and otherwise nil.
+func (r *reconciliation) addOrder(stored order, reference string, payments []client.InvoicePayment) (paidBy *protocol.Hash) {
 	isConsistent, earlierRefundsDue := stored.PaidBy == nil, r.RefundsDue
 	for _, payment := range payments {
 		amount := payment.Receipt.Proof.Transfer.Amount
 		if r.Unmatched -= amount; payment.Outcome == client.OutcomePaid {
-			isConsistent = stored.PaidBy != nil && *stored.PaidBy == payment.Receipt.ID
+			if isConsistent = stored.PaidBy != nil && *stored.PaidBy == payment.Receipt.ID; !isConsistent {
+				paidBy = &payment.Receipt.ID
+			}
 		}
 		switch {
 		case payment.Refund != nil:
@@ -78,4 +89,5 @@ func (r *reconciliation) addOrder(stored order, reference string, payments []cli
 	if !isConsistent {
 		r.Discrepancies = append(r.Discrepancies, reference)
 	}
+	return paidBy
 }

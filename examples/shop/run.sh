@@ -41,5 +41,5 @@ until get_order order-1 | jq -e .paid_by; do sleep 0.2; done
 get_order order-1 | jq -e --arg id "$transfer_id" '.paid_by == $id'
 
 echo "5. The day's reconciliation finds the second payment, which the shop's key refunds."
-curl -fsS "$shop_url/reconciliation" | jq -r '.refund_uris[]' | while read -r uri; do run_wallet refund "$uri" --key shop-key.json; done
+curl -fsS "$shop_url/reconciliation" | jq -r '.refund_uris[]' | while read -r uri; do run_wallet refund "$uri" --own-uri --key shop-key.json; done
 curl -fsS "$shop_url/reconciliation" | tee reconciliation.json

@@ -86,8 +86,7 @@ func overrideUnit(unit, flagUnit protocol.Unit, given *pflag.FlagSet) protocol.U
 // function asks the endpoints for the latest block. Without any, it returns the unit that the wallet has last seen.
 func (f *walletNetworkFlags) newUnitReader(command *cobra.Command) func() (protocol.Unit, error) {
 	return sync.OnceValues(func() (unit protocol.Unit, _ error) {
-		_, endpointError := f.listEndpoints()
-		isOffline := endpointError != nil && len(f.endpoints) == 0
+		isOffline := f.isOffline()
 		ctx, cancel := context.WithTimeout(command.Context(), defaultSendTimeout)
 		defer cancel()
 		if err := client.RetryWhileBusy(ctx, func() error {

@@ -63,6 +63,12 @@ func (f *networkFlags) listEndpoints() (endpoints []string, err error) {
 	return endpoints, nil
 }
 
+// isOffline reports whether neither --endpoints nor a running devnet gives an endpoint.
+func (f *networkFlags) isOffline() bool {
+	_, err := f.listEndpoints()
+	return err != nil && len(f.endpoints) == 0
+}
+
 // locateNetwork returns the genesis path and the endpoints.
 func (f *networkFlags) locateNetwork() (genesisPath string, endpoints []string, err error) {
 	if f.locateGenesis() == "" {

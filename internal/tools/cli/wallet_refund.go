@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,13 +24,36 @@ type invoiceSearch struct {
 	end      client.Checkpoint
 	// predecessorEndpoints serve the chains from that of the request up to the pinned one.
 	predecessorEndpoints []string
+	// isOwnURI is set if the terms are known to be the merchant's current ones.
+	isOwnURI bool
 }
 
 func addInvoiceSearchFlags(command *cobra.Command, network *walletNetworkFlags) *invoiceSearch {
 	search := &invoiceSearch{network: network}
-	command.Flags().Var(&search.from, "from", "a block number, date or time before the request was made (default: the account's creation)")
+	command.Flags().Var(&search.from, "from", "for a URI without start_ms, a block number, date or time before the request was made (default: the account's creation)")
 	command.Flags().StringSliceVar(&search.predecessorEndpoints, "predecessor-endpoints", nil, "for a request of an earlier chain, API `URLs` of archives of that chain and of any between it and this one")
+	command.Flags().BoolVar(&search.isOwnURI, "own-uri", false, "state that the URI is from your own records and not from a customer, if 'wallet request' did not make it with this --state-dir")
 	return search
+}
+
+// parseInvoice refuses a URI that differs from those which the state directory has issued with its reference.
+func (s *invoiceSearch) parseInvoice(text string) (err error) {
+	if s.invoice, err = client.ParseInvoice(text); err != nil {
+		return err
+	}
+	if from := s.from.startTime; from.After(s.invoice.Expiry) || from.After(time.Now()) {
+		return fmt.Errorf("--from %s is after the request's expiry or in the future, expected a time before the request was made", s.from.text)
+	}
+	issued, err := s.network.loadIssuedInvoices(s.invoice)
+	if err != nil || s.isOwnURI || len(issued.URIs) == 0 {
+		return err
+	}
+	uri, err := s.invoice.EncodeURI()
+	latest := issued.URIs[len(issued.URIs)-1]
+	if s.isOwnURI = uri == latest; !slices.Contains(issued.URIs, uri) {
+		return fmt.Errorf("the URI has other terms than the request %s that this wallet made, which is %s", s.invoice.Reference, latest)
+	}
+	return err
 }
 
 // readStatement fails unless proofs show that no transfer from --from to a recent block is missing.
@@ -79,14 +104,20 @@ func (s *invoiceSearch) addPredecessorReceipts(ctx context.Context, archive *cli
 	return err
 }
 
-// addReceipts adds the statement of one chain from --from, and returns its end. A block number in that flag is of the request's chain.
+// addReceipts adds the statement of one chain from the request's start, or else from --from, and returns its end.
+// A block number in that flag is of the request's chain.
 func (s *invoiceSearch) addReceipts(ctx context.Context, lightClient *client.Client, options client.StatementOptions) (end client.Checkpoint, _ error) {
-	if options.FromTime, options.FromNumber = s.from.startTime, 1; lightClient.Chain().ID == s.invoice.ChainID {
+	isRequestChain := lightClient.Chain().ID == s.invoice.ChainID
+	if options.FromTime, options.FromNumber = s.from.startTime, 1; !s.invoice.Start.IsZero() {
+		options.FromTime = s.invoice.Start
+	} else if isRequestChain {
 		options.FromNumber = max(s.from.number, 1)
 	}
 	statement, err := lightClient.GetStatement(ctx, s.invoice.Recipient, options)
 	if err != nil {
 		return end, err
+	} else if isRequestChain && s.from.number > statement.End.Number {
+		return end, fmt.Errorf("--from names block %d, but the latest final one is %d; write a date as 2030-01-31", s.from.number, statement.End.Number)
 	} else if statement.IsRangeOpen {
 		return end, fmt.Errorf("the latest final block is %d", statement.End.Number)
 	} else if !statement.IsComplete {
@@ -112,8 +143,8 @@ func newWalletRequestStatusCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	output, search := NewOutput(command), addInvoiceSearchFlags(command, addWalletNetworkFlags(command))
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if search.invoice, err = client.ParseInvoice(arguments[0]); err != nil {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := search.parseInvoice(arguments[0]); err != nil {
 			return err
 		}
 		lightClient, err := search.network.openClient(command.Context(), false)
@@ -137,7 +168,8 @@ func newWalletRefundCommand() *cobra.Command {
 		Use:   "refund URI",
 		Short: "Pay back the second, late and short payments of a request",
 		Long: "Pay back each transfer that names a payment request and did not pay it. A transfer is refunded once, however often\n" +
-			"the command runs. Pass your own copy of the URI: under a customer's altered one, the true payment would look wrong.",
+			"the command runs. Under a customer's altered URI the true payment would look wrong, so a URI that 'wallet request'\n" +
+			"did not make with this --state-dir needs --own-uri for anything but the repeats of a payment.",
 		Example: "  bucketchain wallet refund \"$uri\" --dir devnet --test-account 1",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -147,8 +179,8 @@ func newWalletRefundCommand() *cobra.Command {
 	search := addInvoiceSearchFlags(command, flags.network)
 	includesPaid := command.Flags().Bool("all", false, "also refund the transfer that paid the request")
 	timeout := command.Flags().Duration("timeout", defaultSendTimeout, "longest wait for the receipts")
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if search.invoice, err = client.ParseInvoice(arguments[0]); err != nil {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := search.parseInvoice(arguments[0]); err != nil {
 			return err
 		}
 		merchant, err := flags.openPayer(command, *timeout, false)
@@ -173,9 +205,17 @@ func newWalletRefundCommand() *cobra.Command {
 // refundPayments adds the receipts of its refunds to the search. options has the fields that the flags set.
 func (s *invoiceSearch) refundPayments(ctx context.Context, merchant payer, options client.PaymentRequest, includesPaid bool) error {
 	var requests []client.PaymentRequest
-	for _, payment := range client.NewInvoiceLedger(s.receipts).MatchPayments(s.invoice) {
+	payments := client.NewInvoiceLedger(s.receipts).MatchPayments(s.invoice)
+	keepsPayment := slices.ContainsFunc(payments, func(payment client.InvoicePayment) bool {
+		return payment.Outcome == client.OutcomePaid && payment.Refund == nil
+	})
+	for _, payment := range payments {
 		if payment.Refund != nil || payment.Outcome == client.OutcomePaid && !includesPaid {
 			continue
+		}
+		// Under any terms, a transfer is not the true payment if the merchant keeps an earlier one of the same amount.
+		if !s.isOwnURI && !includesPaid && (!keepsPayment || payment.Outcome == client.OutcomeWrongAmount) {
+			return fmt.Errorf("nothing was refunded: transfer %s is %s only if this URI has the request's true terms, and it is not the latest that --state-dir has issued; pass --own-uri if it is from your own records", payment.Receipt.ID, payment.Outcome)
 		}
 		refund, err := client.BuildRefundRequest(payment.Receipt)
 		if err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -107,4 +108,28 @@ func TestSponsorPaysTheFeeOfARefund(t *testing.T) {
 	f.requireOutput(buildArguments("wallet refund --test-account 1 --all --sponsor-test-account 2", f.walletFlags, uri))
 	f.requireBalanceChange(1, 0)
 	f.requireBalanceChange(2, -2)
+}
+
+func TestRefundKeepsTheTruePaymentWhateverItsInputs(t *testing.T) {
+	f := newFixture(t)
+	pay := func(words string, extra ...string) {
+		f.requireOutput(buildArguments("wallet send --test-account "+words, f.walletFlags, extra...))
+	}
+	pay("4 --to-test-account 1 --amount 250 --memo order")
+	uri := f.createPaymentRequest()
+	f.requireFailure("is open", buildArguments("wallet request-status", f.walletFlags, uri))
+	pay("0", "--request", uri)
+	pay("2 --to-test-account 1 --amount 1 --memo order")
+	refund, otherFlags := buildArguments("wallet refund --test-account 1", nil), slices.Concat(f.networkFlags, []string{"--state-dir", t.TempDir()})
+	for _, altered := range []string{strings.Replace(uri, "amount=250", "amount=251", 1), strings.Replace(uri, "amount=250", "amount=1", 1), strings.Replace(uri, "expires=1", "expires=", 1)} {
+		f.requireFailure("other terms", slices.Concat(refund, f.walletFlags, []string{altered}))
+		f.requireFailure("--own-uri", slices.Concat(refund, otherFlags, []string{altered}))
+	}
+	for _, from := range []string{"1799612439", "20270110", "9999-01-01"} {
+		f.requireFailure("--from", slices.Concat(refund, f.walletFlags, []string{"--from", from, uri}))
+	}
+	f.requireBalanceChange(1, 501)
+	f.requireOutput(slices.Concat(refund, otherFlags, []string{"--own-uri", "--from", fmt.Sprint(f.GetLatestBlock().Header.Number), uri}))
+	f.requireOutput(slices.Concat(refund, f.walletFlags, []string{uri}))
+	f.requireBalanceChange(1, 500)
 }

@@ -45,7 +45,7 @@ func newWalletRequestCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		lightClient, err := network.openClient(command.Context(), network.locateGenesis() != "" || len(network.endpoints) == 0)
+		lightClient, err := network.openClient(command.Context(), network.isOffline())
 		if err != nil {
 			return err
 		}
@@ -53,7 +53,8 @@ func newWalletRequestCommand() *cobra.Command {
 		if err := wallet.CheckNoTestRecipient(chain, client.PaymentRequest{Recipient: address}); err != nil {
 			return err
 		}
-		invoice := &client.Invoice{ChainID: chain.ID, Recipient: address, Amount: amount.value, Reference: strings.TrimSpace(*reference), Expiry: time.Now().Add(*lifetime)}
+		invoice := &client.Invoice{ChainID: chain.ID, Recipient: address, Amount: amount.value, Reference: strings.TrimSpace(*reference), Start: lightClient.ReadInvoiceStart(command.Context())}
+		invoice.Expiry = time.Now().Add(*lifetime)
 		view, err := wallet.NewInvoiceView(invoice, chain.GetUnit())
 		if err != nil {
 			return err
@@ -65,12 +66,27 @@ func newWalletRequestCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		issued, err := network.loadIssuedInvoices(invoice)
+		if err == nil {
+			err = issued.SaveURI(view.URI)
+		}
+		if err != nil {
+			return err
+		}
 		if view.WriteText(command.ErrOrStderr()); !output.IsJSON && term.IsTerminal(int(os.Stdout.Fd())) {
 			code.WriteText(command.ErrOrStderr())
 		}
 		return output.PrintResult(view, func(writer io.Writer) { fmt.Fprintln(writer, view.URI) })
 	}
 	return command
+}
+
+func (f *walletNetworkFlags) loadIssuedInvoices(invoice *client.Invoice) (*wallet.IssuedInvoices, error) {
+	stateDirectory, err := f.locateStateDirectory()
+	if err != nil {
+		return nil, err
+	}
+	return wallet.LoadIssuedInvoices(stateDirectory, invoice)
 }
 
 // invoiceFlag is a payment request's URI. Its invoice is nil unless the flag was given.

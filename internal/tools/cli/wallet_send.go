@@ -129,7 +129,8 @@ type sendJob struct {
 	request     client.PaymentRequest
 	timeout     time.Duration
 	receiptPath string
-	isInvoice   bool
+	// invoice is nil unless the payment is of a payment request.
+	invoice *client.Invoice
 }
 
 func newWalletSendCommand() *cobra.Command {
@@ -137,7 +138,7 @@ func newWalletSendCommand() *cobra.Command {
 		Use:   "send {--to ADDRESS --amount N | --request URI}",
 		Short: "Send a transfer and print its verified receipt",
 		Long: "Send a transfer and print its verified receipt. If blocks pass the transfer by,\n" +
-			"it goes through checkers. The exit status is zero only if the money moved.",
+			"it goes through checkers. The exit status is zero only if the money moved, and for --request, in time.",
 		Example: "  bucketchain wallet send --dir devnet --test-account 0 --to-test-account 1 --amount 250 --receipt receipt.bin",
 		Args:    cobra.NoArgs,
 	}
@@ -159,7 +160,7 @@ func newWalletSendCommand() *cobra.Command {
 		if job.request, err = terms.applyInvoice(job.client, job.request); err != nil {
 			return err
 		}
-		job.isInvoice = terms.uri.invoice != nil
+		job.invoice = terms.uri.invoice
 		return job.sendPayment(command.Context(), output)
 	}
 	return command
@@ -240,8 +241,11 @@ func (j *sendJob) sendPayment(ctx context.Context, output *Output) error {
 	})
 	sender.Close()
 	repetition := fmt.Sprintf("repeat the command with --id %q", payment.IdempotencyKey)
-	if j.isInvoice {
+	if j.invoice != nil {
 		repetition = "repeat the command with the same --request"
+		if sendError == nil {
+			sendError = j.invoice.CheckReceipt(payment.Receipt)
+		}
 	}
 	return j.reportPayment(output, &payment, sendError, repetition, repetition+" --allow-retry")
 }
@@ -253,7 +257,7 @@ func (j *sendJob) reportPayment(output *Output, payment *client.Payment, sendErr
 	}
 	if errors.Is(sendError, client.ErrNotExecuted) {
 		sendError = errors.Join(sendError, fmt.Errorf("to retry without paying twice, %s", retry))
-	} else if sendError != nil {
+	} else if sendError != nil && payment.State != client.StateFinal {
 		sendError = errors.Join(sendError, payment.LastError, fmt.Errorf("to continue without paying twice, %s", repetition))
 	}
 	view, err := wallet.NewPaymentView(j.client, payment)

@@ -19,12 +19,13 @@ type InvoiceView struct {
 	Unit      protocol.Unit `json:"unit,omitzero"`
 	Reference string        `json:"reference"`
 	Expiry    time.Time     `json:"expiry"`
+	Start     time.Time     `json:"start,omitzero"`
 }
 
 // NewInvoiceView returns the view of invoice, or the error of an invalid one.
 func NewInvoiceView(invoice *client.Invoice, unit protocol.Unit) (*InvoiceView, error) {
 	uri, err := invoice.EncodeURI()
-	return &InvoiceView{uri, invoice.ChainID, invoice.Recipient.String(), invoice.Amount, unit, invoice.Reference, invoice.Expiry.Truncate(time.Second).UTC()}, err
+	return &InvoiceView{uri, invoice.ChainID, invoice.Recipient.String(), invoice.Amount, unit, invoice.Reference, invoice.Expiry.Truncate(time.Second).UTC(), invoice.Start}, err
 }
 
 // WriteText prints the terms for people.

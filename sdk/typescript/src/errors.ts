@@ -8,6 +8,7 @@ export type ErrorCode =
   | 'idempotency_conflict'
   | 'same_terms'
   | 'too_late'
+  | 'paid_late'
   | 'excessive_fee'
   | 'sponsor_refused'
   | 'outdated_payment'

@@ -11,7 +11,7 @@ export type { WatchOptions } from './client/watch.ts';
 export { AccountCheckpoint, getCheckpoint, type Statement, type StatementEntry } from './protocol/statement.ts';
 export { MemoryStorage, type KeyValueStorage } from './client/storage.ts';
 export { ConflictError } from './client/verifier.ts';
-export { deriveInvoiceKey, encodeInvoice, parseInvoice, type Invoice, type InvoicePaymentOptions } from './wallet/invoice.ts';
+export { deriveInvoiceKey, encodeInvoice, parseInvoice, readInvoiceStartMs, type Invoice, type InvoicePaymentOptions } from './wallet/invoice.ts';
 export { buildRefundRequest, InvoiceLedger, type InvoicePayment } from './wallet/invoice-payments.ts';
 export { formatAmount } from './protocol/unit.ts';
 export type { Payment, PaymentState } from './wallet/payment.ts';

@@ -2,12 +2,12 @@ import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { getElement } from '../src/errors.ts';
-import { buildPayment, buildRefundRequest, deriveInvoiceKey, encodeInvoice, formatAmount, InvoiceLedger, MemoryStorage, parseInvoice, signPreparedPayment, submitPayment, Wallet, type Invoice, type Payment } from '../src/node.ts';
+import { buildPayment, buildRefundRequest, deriveInvoiceKey, encodeInvoice, formatAmount, InvoiceLedger, MemoryStorage, parseInvoice, readInvoiceStartMs, signPreparedPayment, submitPayment, Wallet, type Invoice, type Payment } from '../src/node.ts';
 import { MockNetwork } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner, INITIAL_BALANCE, TestChain } from './support/test-chain.ts';
 
 const vectors = JSON.parse(readFileSync(new URL('../../../protocol/testdata/invoice_uris.json', import.meta.url), 'utf8')) as {
-  canonical: string; idempotency_key: string; equivalent: string[]; invalid: Record<string, string>;
+  canonical: string; with_start: string; idempotency_key: string; equivalent: string[]; invalid: Record<string, string>;
 };
 const HOUR_MS = 3_600_000;
 
@@ -25,6 +25,7 @@ test('invoice_uris.json: every form parses as in Go, and no truncated or oversiz
     const invoice = parseInvoice(text);
     assert.deepEqual([encodeInvoice(invoice), deriveInvoiceKey(invoice), invoice.amount, invoice.expiryMs], [vectors.canonical, vectors.idempotency_key, 1250n, 1.9e12]);
   }
+  assert.deepEqual([parseInvoice(vectors.with_start).startMs, encodeInvoice(parseInvoice(vectors.with_start))], [1_899_999_100_001, vectors.with_start]);
   const truncated = Array.from(vectors.canonical, (_, length) => [vectors.canonical.slice(0, length), ''] as const);
   for (const [text, cause] of [...Object.entries(vectors.invalid), ...truncated, [`${vectors.canonical}&label=${'x'.repeat(1024)}`, '1024'] as const]) {
     assert.throws(() => parseInvoice(text), { code: 'invalid_argument', message: new RegExp(cause) }, text);
@@ -111,4 +112,38 @@ test('an invoice is built for an offline key only before its expiry, and is paid
   assert.deepEqual([state, (await (await openWallet(network, 0)).payInvoice(invoice)).id], ['final', id]);
   advanceChainTime(network);
   await assert.rejects(buildPayment(await network.openClient(), getTestSigner(2).publicKey, invoice), { code: 'too_late' });
+});
+
+test('a transfer before the start of an invoice does not pay it', async () => {
+  const network = new MockNetwork();
+  const earlier = await (await openWallet(network, 0)).payInvoice(createInvoice(network));
+  const invoice = { ...createInvoice(network), startMs: await readInvoiceStartMs(await network.openClient()) };
+  network.testChain.getTimeMs = () => invoice.startMs;
+  await assert.rejects((await openWallet(network, 0)).payInvoice(invoice), { code: 'idempotency_conflict' });
+  const later = await (await openWallet(network, 2)).payInvoice(invoice);
+  const payments = new InvoiceLedger([earlier, later].flatMap(({ receipt }) => receipt ?? [])).matchPayments(invoice);
+  assert.deepEqual(payments.map(({ receipt, outcome }) => [receipt.id, outcome]), [[later.id, 'paid']]);
+});
+
+test('a payer learns that a stall made its payment late', async () => {
+  const network = new MockNetwork();
+  const [wallet, invoice] = [await openWallet(network, 0), createInvoice(network)];
+  const onUpdate = () => (network.testChain.getTimeMs = () => Date.now() + 2 * HOUR_MS);
+  await assert.rejects(wallet.payInvoice(invoice, { onUpdate }), { code: 'paid_late' });
+  assert.equal((await wallet.getPayment(deriveInvoiceKey(invoice)))?.state, 'final');
+});
+
+test('a running wallet refuses an invoice only by the time of the chain', async () => {
+  const network = new MockNetwork();
+  const client = await network.openClient();
+  const wallet = new Wallet(client, getTestSigner(0));
+  await wallet.send({ idempotencyKey: 'earlier', recipient: getTestAddress(1), amount: 1n });
+  await new Promise((resolve) => setTimeout(resolve, 15_000));
+  network.addBlock();
+  await client.getLatestBlock();
+  const invoice = createInvoice(network, 10_000);
+  assert.equal((await wallet.payInvoice(invoice)).state, 'final');
+  await new Promise((resolve) => setTimeout(resolve, 15_000));
+  network.addBlock();
+  await assert.rejects(wallet.payInvoice({ ...invoice, reference: 'order-8' }), { code: 'too_late' });
 });

@@ -39,16 +39,17 @@ export class InvoiceLedger {
   /**
    * Returns the payments of `invoice`, oldest first. With every receipt of its recipient since it was made, as in a statement,
    * the outcomes are final. With fewer, a duplicate can appear as `paid`, but the transfer that paid never appears as anything else.
+   * A transfer before its `startMs` is no payment, and is not due back: it may have paid something else.
    */
   matchPayments(invoice: Invoice): InvoicePayment[] {
-    const { recipient, amount, reference, expiryMs } = normalizeInvoice(invoice);
+    const { recipient, amount, reference, expiryMs, startMs = 0 } = normalizeInvoice(invoice);
     let paidCount = 0;
     const getOutcome = ({ transfer, block }: VerifiedReceipt): InvoicePayment['outcome'] => {
       if (transfer.amount !== amount) return 'wrong_amount';
       if (block.header.timestampMs >= expiryMs) return 'late';
       return paidCount++ === 0 ? 'paid' : 'duplicate';
     };
-    return this.listReceipts(recipient, reference).sort(comparePositions).map((receipt) => ({
+    return this.listReceipts(recipient, reference).filter(({ block }) => block.header.timestampMs >= startMs).sort(comparePositions).map((receipt) => ({
       receipt,
       outcome: getOutcome(receipt),
       refund: this.listReceipts(receipt.sender, formatRefundMemo(receipt.id)).find(({ sender, transfer }) => sender === recipient && transfer.amount === receipt.transfer.amount),

@@ -1,5 +1,7 @@
 // A merchant's request for one payment, and its URI.
 import { matchHash, type Hex } from '../bytes.ts';
+import type { LightClient } from '../client/light-client.ts';
+import { createDeadline } from '../client/timers.ts';
 import { convertFailure, getElement, requireCondition } from '../errors.ts';
 import { parseChecksummedAddress, type Address } from '../protocol/address.ts';
 import { MAX_U64 } from '../protocol/codec.ts';
@@ -11,6 +13,15 @@ const MAX_URI_LENGTH = 1024;
 const MAX_EXPIRY_MS = 253_402_300_799_999;
 /** It has no space, so the memo of a refund never names an invoice. */
 const REFERENCE_PATTERN = /^[A-Za-z0-9][A-Za-z0-9._:/#-]{0,63}$/;
+
+/** The white space, invisible marks, quotes and brackets that surround a pasted URI. */
+const WRAPPING_CLASS = String.raw`[\t-\r \x85\xa0\u061c\u1680\u2000-\u200f\u2018-\u201f\u2028-\u202f\u205f-\u2069\u3000\ufeff\xab\xbb<>()[\]"'\x60]`;
+const WRAPPING_PATTERN = new RegExp(`^${WRAPPING_CLASS}+|${WRAPPING_CLASS}+$`, 'g');
+/** Matches a fragment. It leaves one after the reference, which may be part of that. */
+const FRAGMENT_PATTERN = /([?&](?:amount|expires|start_ms|chain)=[0-9A-Za-z]+)#[^]*$/;
+const START_TIMEOUT_MS = 2000;
+/** How far the clock of a merchant without an endpoint may be ahead. */
+const MAX_CLOCK_ERROR_MS = 60_000;
 
 /** Starts the idempotency key of an invoice's payment. */
 export const INVOICE_KEY_PREFIX = 'bucketchain-request/';
@@ -24,25 +35,38 @@ export interface Invoice {
   readonly reference: string;
   /** A payment is late from this time on, rounded down to a second. */
   readonly expiryMs: number;
+  /** No transfer before this time is a payment of the invoice. Set it to the result of `readInvoiceStartMs`. Without it, any earlier transfer with the reference as its memo counts too. */
+  readonly startMs?: number;
 }
 
 /** The fields of a PaymentRequest that an invoice does not fix. */
 export type InvoicePaymentOptions = Omit<PaymentRequest, 'idempotencyKey' | 'recipient' | 'amount' | 'memo'>;
 
 /** Returns the canonical form of `invoice`, or throws `invalid_argument`. */
-export function normalizeInvoice({ chainId, recipient, amount, reference, expiryMs }: Invoice): Invoice {
+export function normalizeInvoice({ chainId, recipient, amount, reference, expiryMs, startMs }: Invoice): Invoice {
   const hash = matchHash(chainId);
   requireCondition(hash && hash !== ZERO_HASH, 'invalid_argument', `the chain is ${JSON.stringify(chainId)}, expected a genesis hash of 64 hexadecimal digits`);
   requireCondition(typeof amount === 'bigint' && amount >= 1n && amount <= MAX_U64, 'invalid_argument', `the amount is ${String(amount)}, expected a bigint from 1 to ${MAX_U64}`);
   requireCondition(typeof reference === 'string' && REFERENCE_PATTERN.test(reference), 'invalid_argument', `the reference is ${JSON.stringify(reference)}, expected 1 to 64 ASCII letters and digits, and after the first also any of ._:/#-`);
   requireCondition(typeof expiryMs === 'number' && expiryMs >= 1000 && expiryMs <= MAX_EXPIRY_MS, 'invalid_argument', `the expiry is ${expiryMs} ms, expected a Unix time from 1000 to ${MAX_EXPIRY_MS} ms`);
-  return { chainId: hash, recipient: parseChecksummedAddress(recipient, 'the recipient'), amount, reference, expiryMs: Math.floor(expiryMs / 1000) * 1000 };
+  requireCondition(startMs === undefined || (Number.isInteger(startMs) && startMs >= 1 && startMs <= MAX_EXPIRY_MS), 'invalid_argument', `the start is ${String(startMs)}, expected Unix milliseconds from 1 to ${MAX_EXPIRY_MS}`);
+  return { chainId: hash, recipient: parseChecksummedAddress(recipient, 'the recipient'), amount, reference, expiryMs: Math.floor(expiryMs / 1000) * 1000, ...(startMs !== undefined && { startMs }) };
+}
+
+/**
+ * Returns the `startMs` of a new invoice: the millisecond after the latest final block, which no payment of that invoice precedes,
+ * whatever the local clock says. If no endpoint answers in time, it is at most a minute before the local time.
+ */
+export async function readInvoiceStartMs(client: LightClient): Promise<number> {
+  const deadline = createDeadline(START_TIMEOUT_MS);
+  const minStartMs = await client.getLatestBlock(deadline.signal).then(() => 0, () => Date.now() - MAX_CLOCK_ERROR_MS).finally(deadline.cancel);
+  return Math.max(Number(client.latestHeader.timestampMs) + 1, minStartMs);
 }
 
 /** Returns the text for a link or a QR code. The chain is last and has a fixed length, so no truncated URI parses. */
 export function encodeInvoice(invoice: Invoice): string {
-  const { chainId, recipient, amount, reference, expiryMs } = normalizeInvoice(invoice);
-  return `bucketchain:${recipient}?amount=${amount}&reference=${encodeURIComponent(reference)}&expires=${expiryMs / 1000}&chain=${chainId}`;
+  const { chainId, recipient, amount, reference, expiryMs, startMs } = normalizeInvoice(invoice);
+  return `bucketchain:${recipient}?amount=${amount}&reference=${encodeURIComponent(reference)}&expires=${expiryMs / 1000}${startMs === undefined ? '' : `&start_ms=${startMs}`}&chain=${chainId}`;
 }
 
 /** Returns text with a malformed escape unchanged. No known parameter accepts its percent sign. */
@@ -54,11 +78,11 @@ function unescapeParameter(text: string): string {
   }
 }
 
-/** Is the inverse of `encodeInvoice`, and throws `invalid_argument`. It ignores unknown parameters, line breaks, and white space, quotes and angle brackets around the URI. */
+/** Is the inverse of `encodeInvoice`, and throws `invalid_argument`. It ignores unknown parameters, line breaks, a fragment, and white space, invisible marks, quotes and brackets around the URI. */
 export function parseInvoice(text: string): Invoice {
   return convertFailure('invalid_argument', 'the payment request is not valid', () => {
     requireCondition(text.length <= MAX_URI_LENGTH, 'invalid_argument', `it has ${text.length} characters, the maximum is ${MAX_URI_LENGTH}`);
-    const uri = text.replace(/^[\s\u200b<>"'`\u2018\u2019\u201c\u201d]+|[\s\u200b<>"'`\u2018\u2019\u201c\u201d]+$/g, '').replace(/[ \t]*[\r\n][ \t]*/g, '').replace(/&amp;/g, '&');
+    const uri = text.replace(WRAPPING_PATTERN, '').replace(/[ \t]*[\r\n][ \t]*/g, '').replace(/&amp;/g, '&').replace(FRAGMENT_PATTERN, '$1');
     const [, recipient, query = ''] = /^bucketchain:(?:\/\/)?([^?]*?)\/?(?:\?([^]*))?$/i.exec(uri) ?? [];
     requireCondition(recipient !== undefined, 'invalid_argument', 'it does not start with "bucketchain:"');
     // React Native's URLSearchParams cannot parse a query.
@@ -71,7 +95,9 @@ export function parseInvoice(text: string): Invoice {
     const [amount, seconds] = [getParameter('amount'), getParameter('expires')];
     requireCondition(/^\d+$/.test(amount), 'invalid_argument', `the amount is ${JSON.stringify(amount)}, expected a count of the smallest unit in decimal digits`);
     requireCondition(/^\d+$/.test(seconds), 'invalid_argument', `the expiry is ${JSON.stringify(seconds)}, expected Unix seconds`);
-    return normalizeInvoice({ chainId: getParameter('chain'), recipient, amount: BigInt(amount), reference: getParameter('reference'), expiryMs: 1000 * Number(seconds) });
+    const start = pairs.some(([key]) => key === 'start_ms') ? getParameter('start_ms') : undefined;
+    requireCondition(start === undefined || /^\d+$/.test(start), 'invalid_argument', `the start is ${JSON.stringify(start)}, expected Unix milliseconds`);
+    return normalizeInvoice({ chainId: getParameter('chain'), recipient, amount: BigInt(amount), reference: getParameter('reference'), expiryMs: 1000 * Number(seconds), ...(start !== undefined && { startMs: Number(start) }) });
   });
 }
 

@@ -153,7 +153,11 @@ export class PaymentSigner {
     if (isPrepared) await this.preparedNonces.requireSameNonces(unsigned, (await this.options.store.readState()).accountNonce ?? 0n, isOfflineSigner(this.options.signer) ? this.options.signer.minNonce : undefined);
     // A prepared transfer has its invoice's deadline in its expiry.
     for (const { idempotencyKey } of 'signedTransfer' in this.options.signer ? [] : unsigned) {
-      requireCondition((await this.deadlines.getLastNumber(idempotencyKey)) > (this.estimateNumber() ?? client.latestHeader.number), 'too_late', `payment ${JSON.stringify(idempotencyKey)}: the payment request has expired, and nothing was signed`);
+      const hasBlockAfter = async (number: bigint) => (await this.deadlines.getLastNumber(idempotencyKey)) > number;
+      if (await hasBlockAfter(this.estimateNumber() ?? client.latestHeader.number)) continue;
+      // The estimate assumes that no block was late, so only a verified timestamp refuses a payment.
+      if (await hasBlockAfter(client.latestHeader.number)) await client.getLatestBlock(signal);
+      requireCondition(await hasBlockAfter(client.latestHeader.number), 'too_late', `payment ${JSON.stringify(idempotencyKey)}: the payment request has expired, and nothing was signed`);
     }
     const reservationFee = source === 'required' ? await this.computeReservationFee(unsigned) : 0n;
     if (hasBalance && !this.isFunded(unsigned, reservationFee)) await this.releaseSignedPayments(waiting.listChecked(unsigned));

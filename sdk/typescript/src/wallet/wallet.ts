@@ -106,12 +106,17 @@ export class Wallet {
     return getElement(await this.runRequests([terms], (start) => runWithDeadline(options, (signal) => this.sendPayments([terms], start, signal, options.onUpdate))), 0);
   }
 
-  /** Is `send` for an invoice, which the account pays once on all its devices. An unpaid one that has expired throws `too_late`, or leaves the queue. */
+  /** Is `send` for an invoice, which the account pays once on all its devices. An unpaid one that has expired throws `too_late`, or leaves the queue. If its transfer executed late, it throws `paid_late`. */
   async payInvoice(invoice: Invoice, options: WaitOptions & InvoicePaymentOptions = {}): Promise<Payment> {
-    const [{ chainId, recipient, amount, reference, expiryMs }, idempotencyKey] = [normalizeInvoice(invoice), deriveInvoiceKey(invoice)];
+    const [{ chainId, recipient, amount, reference, expiryMs, startMs = 0 }, idempotencyKey] = [normalizeInvoice(invoice), deriveInvoiceKey(invoice)];
     requireCondition(chainId === this.client.chain.id, 'wrong_chain', `the payment request is for chain ${chainId}, and this wallet is on ${this.client.chain.id}`);
     await this.signer.deadlines.saveDeadline(idempotencyKey, expiryMs);
-    return this.send({ ...options, idempotencyKey, recipient, amount, memo: reference }, options);
+    const payment = await this.send({ ...options, idempotencyKey, recipient, amount, memo: reference }, options);
+    if (payment.state !== 'final' || !payment.receipt) return payment;
+    const { id, block: { header: { timestampMs } } } = payment.receipt;
+    requireCondition(timestampMs >= startMs, 'idempotency_conflict', `transfer ${id} precedes the payment request, whose reference was used before`);
+    requireCondition(timestampMs < expiryMs, 'paid_late', `the money moved after the payment request had expired: transfer ${id} does not pay it, and its recipient owes a refund`);
+    return payment;
   }
 
   /**
