@@ -12,6 +12,7 @@ An independent test of recovery let a host sign its stop statement, become ready
 | The owner has other checkers, as when the bonds of a silent host are removed, or has left | Keeps it by node key in `retired_limits`, and returns it to the owner | The owner, in the pool that the copy names |
 
 The owner also accepts a copy from a holder that is still in an earlier pool. It had ignored that copy, and counted the answer.
+A joining host asks for its peers' copies in its recovery queries, as one without a record does.
 
 **Safety.** A host restores only a number that its own checkers have signed, and restoring only restricts it. No copy is deleted, so the earlier holders remain.
 
@@ -19,6 +20,6 @@ The owner also accepts a copy from a holder that is still in an earlier pool. It
 
 **Cost.** A signing record with a retired copy has version 4, which earlier builds refuse. No message changed.
 
-**Limit.** A host that joins gets no copy while the owner is away, and a holder that loses its record gets no retired copy back. Each such host reduces the overlap between the holders and the quorum that answers the owner.
+**Limit.** A retired copy reaches neither a joining host nor a holder that has lost its record, and a joining host misses a statement that is signed after its start if the owner is lost before it joins. Each such host reduces the overlap between the holders and the quorum that answers the owner.
 
-**Test.** `TestLastNumberSurvivesChangesOfThePool`.
+**Test.** `TestLastNumberSurvivesChangesOfThePool` and `TestJoiningHostGetsTheLastNumberOfAnAbsentHost`. `TestKnownBugRetiredCopyOfALastNumberReachesNoOtherHost` shows the limit.

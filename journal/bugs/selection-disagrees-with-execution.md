@@ -25,3 +25,4 @@ Also `TestSponsorThatDrainsItselfLosesItsFeeLevelAtOnce`, `TestTransfersThatOnly
 
 An account can invalidate its own pending transfers, by a conflicting nonce at another producer or by draining a sponsor. Between two selections they count as backlog, and the going fee remembers that for 5 s.
 That costs one fee each time, and needs three quarters of the backlog limit within one block interval. Making the sponsor's own transfer wait behind its sponsored fees was rejected: the conflicting nonce has the same effect.
+A fix must bound the going fee by what final blocks have paid, which delays it by a block at the start of a real overload. `TestKnownBugBacklogThatItsOwnerInvalidatesRaisesTheSuggestedFee` shows it.

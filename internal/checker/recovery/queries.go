@@ -42,7 +42,7 @@ func (g *Guard) needsQuery(host int) bool {
 
 func (g *Guard) buildQuery() wire.Message {
 	query := &wire.RecoveryQuery{Nonce: g.nonce, DecidedHeight: g.Finality.GetDecidedHeight(), SenderLimit: g.Signer.GetLimit()}
-	if !g.Signer.HasRecord() {
+	if g.Signer.NeedsPeerLimits() {
 		query.KnownLimits = g.Signer.ListLimitHosts()
 	}
 	return query
@@ -119,9 +119,9 @@ func (g *Guard) answerQuery(sender wire.Peer, query *wire.RecoveryQuery) {
 	host := -1
 	if g.getLimitEpoch().IsHost(sender) {
 		answer.SenderLimit, host = g.Signer.GetLimit(), g.getLimitEpoch().GetHostIndex(sender)
-		if len(query.KnownLimits) > 0 && g.Signer.HasLimits() {
-			answer.PeerLimits, answer.HasLimits = g.selectPeerLimits(sender, query.KnownLimits)
-		}
+	}
+	if len(query.KnownLimits) > 0 && g.Signer.HasLimits() {
+		answer.PeerLimits, answer.HasLimits = g.selectPeerLimits(sender, query.KnownLimits)
 	}
 	if int(sender) < g.Directory.CountMembers() {
 		answer.ReceiverLimit = g.Signer.FindLowestLimit(g.Directory.GetMember(sender).Key, host)
@@ -163,7 +163,7 @@ func (g *Guard) HandleAnswer(sender wire.Peer, answer *wire.RecoveryAnswer) {
 		return
 	}
 	limits := g.appendLimit(g.appendLimit(nil, g.Self, answer.ReceiverLimit), sender, answer.SenderLimit)
-	if answer.Nonce == g.nonce && !g.Signer.HasRecord() {
+	if answer.Nonce == g.nonce && g.Signer.NeedsPeerLimits() {
 		limits = append(limits, answer.PeerLimits...)
 	}
 	finishStep := eventloop.NewJoin(2, func() { g.storeAnswer(sender, answer) })

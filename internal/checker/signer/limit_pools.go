@@ -49,6 +49,12 @@ func listCheckerKeys(epoch *protocol.Epoch, host int) (keys []protocol.BLSKey) {
 	return keys
 }
 
+// NeedsPeerLimits reports whether the host asks for the copies of its peers: it has lost its record, or it joins the
+// pool and has not voted yet. Their owners may be away.
+func (s *Signer) NeedsPeerLimits() bool {
+	return !s.HasRecord() || s.record.VotedNumber == 0 && findHost(s.options.Chain.GetGenesisEpoch(), s.options.NodeKey) < 0
+}
+
 // FindLowestLimit returns the lowest copy of any pool whose owner has nodeKey, or nil. host is that owner's index, or -1.
 func (s *Signer) FindLowestLimit(nodeKey protocol.PublicKey, host int) *wire.SigningLimit {
 	current := s.GetPeerLimit(host)

@@ -41,7 +41,7 @@ type RecoveryQuery struct {
 	DecidedHeight uint64
 	// SenderLimit is nil unless the sender has signed a stop statement. The receiver stores it before it answers.
 	SenderLimit *SigningLimit
-	// KnownLimits is empty unless the sender lacks a signing record. It then holds the hosts whose limit the sender has.
+	// KnownLimits is empty unless the sender lacks a signing record, or joins the pool. It then holds the hosts whose limit the sender has.
 	KnownLimits protocol.Bitmap
 }
 

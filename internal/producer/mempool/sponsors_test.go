@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
+	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -138,4 +139,21 @@ func TestSponsorThatDrainsItselfLosesItsFeeLevelAtOnce(t *testing.T) {
 	if selectedCount, aheadCount := len(c.selectNext(10)), c.pool.executableCounts.countAhead(fee); selectedCount != 1 || aheadCount != 0 {
 		t.Errorf("%d transfers are selected and %d count as backlog for the sponsored fee, expected 1 and 0", selectedCount, aheadCount)
 	}
+}
+
+// The controller holds each suggested fee for 5 s.
+func TestKnownBugBacklogThatItsOwnerInvalidatesRaisesTheSuggestedFee(t *testing.T) {
+	const senderCount, sponsor, fee = 90, 99, 1000
+	c, drain := newChain(Config{MaxTransferCount: 96}, senderCount), makeTransfer(sponsor, 0, 0)
+	c.setAccount(sponsor, senderCount*fee, 0)
+	drain.Amount = senderCount * fee
+	for sender := range senderCount {
+		requireError(t, c.submit(makeSponsoredTransfer(sender, sponsor, 0, fee)), nil)
+	}
+	suggestedFee := c.pool.GetSuggestedFee()
+	var violation error
+	if c.submit(drain) == nil && len(c.selectNext(100)) == 1 && suggestedFee > fee {
+		violation = errors.New("transfers that pay nothing have raised the suggested fee")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
