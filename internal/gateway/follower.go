@@ -15,6 +15,7 @@ import (
 func (g *Gateway) handleCertificate(certificate *protocol.Certificate, isNewHead bool) {
 	if isNewHead {
 		g.node.SetFinalNumber(certificate.Header.Number)
+		g.options.Upstreams.FinalNumber.Store(certificate.Header.Number)
 	}
 	if g.syncer.AddCertificate(certificate, isNewHead) {
 		g.commitNextBlock()

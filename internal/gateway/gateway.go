@@ -108,6 +108,7 @@ func New(options Options) (*Gateway, error) {
 		Metrics: options.Metrics, MetricPrefix: "bucketchain_gateway_", Fail: g.fail,
 	})
 	node.SetFinalNumber(head().Header.Number)
+	upstreams.FinalNumber.Store(head().Header.Number)
 	g.node, g.backlog, g.Server = node, blocksync.NewBacklog(node, head()), blocksync.NewServer(node, g.Ledger)
 	if g.lists, err = g.openLists(); err != nil {
 		return nil, err

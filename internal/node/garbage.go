@@ -90,10 +90,11 @@ func (p collectionPolicy) computeRuntimePercent(heap heapSample) int {
 
 // collectBetweenBlocks applies a collectionPolicy after each final block, until ctx is cancelled.
 func (p *process) collectBetweenBlocks(ctx context.Context) {
-	interval, previous, runtimePercent := p.Chain.GetLatestEpoch().BlockInterval(), readHeapSample(), 0
+	previous, runtimePercent := readHeapSample(), 0
 	// Nodes allocate at the same rate. Each collects early by a random part of its headroom, so that a quorum is never collecting at once.
 	advance := rand.Float64()
 	for {
+		interval := p.Chain.GetEpoch(p.records.GetLatestCertificate().Header.Number + 1).BlockInterval()
 		waitForFinalBlock(ctx, p.records, stallIntervalCount*max(interval, time.Second))
 		timing.Sleep(ctx, interval/idleDelayDivisor)
 		if ctx.Err() != nil {

@@ -77,7 +77,7 @@ func selectPreferredFeed(sources []*Node, startTimes map[*Node]time.Time) (prefe
 }
 
 func (s *Set) getFeedTimeout() time.Duration {
-	return feedTimeout + 3*s.Chain.GetLatestEpoch().BlockInterval()
+	return feedTimeout + 3*s.Chain.GetHeadInterval(s.FinalNumber.Load())
 }
 
 // runFeeds keeps feedCount feeds open until ctx is cancelled. One is from the nearest source, its home, and one

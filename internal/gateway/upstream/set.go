@@ -82,6 +82,8 @@ type Set struct {
 	Options
 	// Directory has the handles of the chain's members, the upstreams and the gateway.
 	Directory *membership.Directory
+	// FinalNumber is stored by the gateway, and selects the block interval of the timeouts.
+	FinalNumber atomic.Uint64
 	// firstPeer is the handle of nodes[0].
 	firstPeer wire.Peer
 	// Submissions have their own connections, so that slow ones delay no block.

@@ -114,3 +114,18 @@ func TestEqualRequestsForBucketsShareOneAnswer(t *testing.T) {
 		t.Errorf("%d requests are queued after an empty answer and a repeat, expected 2; the error is %v", len(node.requests), err)
 	}
 }
+
+func TestFeedTimeoutFallsWithTheIntervalAndNotWithItsAnnouncement(t *testing.T) {
+	next := *network.Chain.GetGenesisEpoch()
+	next.FirstNumber, next.BlockIntervalMS = 100, next.BlockIntervalMS/10
+	chain, err := network.Chain.WithEpoch(next)
+	if err != nil {
+		t.Fatal(err)
+	}
+	set := &Set{Options: Options{Chain: chain}}
+	for number, interval := range map[uint64]time.Duration{99: network.Chain.BlockInterval(), 100: next.BlockInterval()} {
+		if set.FinalNumber.Store(number); set.getFeedTimeout() != feedTimeout+3*interval {
+			t.Errorf("timeout at number %d is %s, expected %s", number, set.getFeedTimeout(), feedTimeout+3*interval)
+		}
+	}
+}
