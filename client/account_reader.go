@@ -17,6 +17,8 @@ type accountReader struct {
 	sender *Sender
 	// preparations serializes the reads of the nonce, and reservationPolls the wait for a reservation's end.
 	preparations, reservationPolls *sharedRequest
+	// lastRead is the latest read of prepareToSign, or nil.
+	lastRead *accountRead
 	// account is the newest verified state, which also serves as a proof of funds. It may be nil.
 	account *Account
 	// proofTime is when a producer last proved the account's nonce, by a state or a receipt, at proofNumber.
@@ -39,8 +41,10 @@ func (r *accountReader) getMaxProofAge() time.Duration {
 type preparation struct {
 	// isNonceAssumed is set if no current read of the account directly preceded the signature.
 	isNonceAssumed bool
-	// refusal is set if the read failed at every producer, other than by a timeout or an older block.
+	// refusal is set if the read is denied, or failed at every producer other than by an older block.
 	refusal error
+	// unansweredRead is the read that had not proved the account, and may still be running, or nil.
+	unansweredRead *accountRead
 }
 
 // prepareToSign learns the account's nonce and a recent block number, unless a producer has proved them recently
@@ -54,6 +58,11 @@ func (r *accountReader) prepareToSign(ctx context.Context, mustRead bool) (prepa
 		// With IsOnlyDevice, another device may have taken its turn while the sender was idle.
 		isIdleOnlyDevice := s.options.IsOnlyDevice && !s.confirmation.isConfirmed && len(s.byNonce) == 0 && r.proofTime.Before(startTime)
 		prepared.isNonceAssumed = !mustRead && !isIdleOnlyDevice && time.Since(r.proofTime).Abs() < r.getMaxProofAge()
+		isJoined := !mustRead && !isIdleOnlyDevice && r.lastRead != nil && !isClosed(r.lastRead.ended)
+		if !prepared.isNonceAssumed && !isJoined {
+			r.lastRead = r.startRead()
+		}
+		read := r.lastRead
 		s.mutex.Unlock()
 		if prepared.isNonceAssumed {
 			return nil
@@ -62,14 +71,14 @@ func (r *accountReader) prepareToSign(ctx context.Context, mustRead bool) (prepa
 		if isNonceKnown {
 			readTimeout = 2 * max(c.answerTimer.GetDelay(), initialHedgeDelay)
 		}
-		readContext, cancel := context.WithDeadline(ctx, startTime.Add(readTimeout))
-		defer cancel()
-		readNonce := func(ctx context.Context) error {
-			account, err := c.requestAccount(ctx, s.address)
+		readNonce := func(timeout time.Duration) error {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			account, err := read.waitForAccount(ctx)
 			if err != nil {
 				return err
 			}
-			prepared.isNonceAssumed = account.isStale
+			prepared = preparation{isNonceAssumed: account.isStale || isJoined}
 			r.observeAccount(account)
 			_ = s.history.scanHistory(ctx, false) // another device may have used the nonce of an open payment
 			s.mutex.Lock()
@@ -77,24 +86,31 @@ func (r *accountReader) prepareToSign(ctx context.Context, mustRead bool) (prepa
 			r.recordProof(account.Certificate)
 			return nil
 		}
-		readError := readNonce(readContext)
+		epochIndex := c.chain.GetLatestEpoch().Index
+		readError := readNonce(readTimeout - time.Since(startTime))
 		if readError == nil {
 			return nil
 		}
-		hasTimedOut := readContext.Err() != nil
-		prepared.isNonceAssumed = true
-		if !hasTimedOut && !errors.Is(readError, ErrOlderBlock) {
-			prepared.refusal = readError
+		hasEnded := isClosed(read.ended)
+		prepared.isNonceAssumed, prepared.unansweredRead = true, read
+		if isClosed(read.denied) {
+			prepared.refusal = errDenied
+		} else if hasEnded && !errors.Is(read.err, ErrOlderBlock) {
+			prepared.refusal = read.err
 		}
 		if !c.clock.isRecent(c.GetLatestCertificate().Header.TimestampMS) {
 			if _, err := c.RefreshLatestCertificate(ctx); err != nil {
 				return fmt.Errorf("reading the latest block: %w", err)
 			}
 		}
+		// The read has waited for the same epochs.
+		if c.chain.GetLatestEpoch().Index > epochIndex && prepared.refusal == nil && readNonce(readTimeout) == nil {
+			return nil
+		}
 		if !isNonceKnown {
 			if _, err := r.readAccountThroughCheckers(ctx); err != nil {
 				// Without hosts or without the key, a slow producer is the only source.
-				if hasTimedOut && readNonce(ctx) == nil {
+				if !hasEnded && readNonce(math.MaxInt64) == nil {
 					return nil
 				}
 				return fmt.Errorf("reading the nonce: %w", errors.Join(readError, err))
@@ -168,7 +184,13 @@ func (r *accountReader) readBalanceIfLow(ctx context.Context, request *PaymentRe
 	}
 	ctx, cancel := context.WithTimeout(ctx, feeReadTimeout)
 	defer cancel()
-	account, err := s.client.requestAccount(ctx, s.address)
+	var account *Account
+	var err error
+	if read := prepared.unansweredRead; read != nil && !isClosed(read.ended) {
+		account, err = read.waitUnlessDenied(ctx)
+	} else {
+		account, err = s.client.requestAccount(ctx, s.address)
+	}
 	if err != nil {
 		return balanceUnavailable
 	}

@@ -1,10 +1,12 @@
 package client_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -220,4 +222,43 @@ func TestMissedDeadlineRaisesAnAlarmAlsoAfterARestart(t *testing.T) {
 			testapi.SetBehavior(refuseSubmissions, f.Hosts...)
 		}
 	})
+}
+
+func TestDeniedWalletGetsAListInAHaltWhateverSomeProducersAnswer(t *testing.T) {
+	deny := testapi.Refuse(api.CodeNotFound)
+	denySlowly := func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		time.Sleep(1500 * time.Millisecond)
+		deny(writer, request, honest)
+	}
+	for name, c := range map[string]struct {
+		behaviors [3]testapi.Behavior
+		// maxDelay is 0 if no list is expected.
+		maxDelay time.Duration
+	}{
+		"one is slow":       {[3]testapi.Behavior{denySlowly, deny, deny}, time.Second},
+		"one is silent":     {[3]testapi.Behavior{testapi.Hang, deny, deny}, time.Second},
+		"one is overloaded": {[3]testapi.Behavior{refuseEverything, deny, deny}, time.Second},
+		"all are slow":      {[3]testapi.Behavior{denySlowly, denySlowly, denySlowly}, 2 * time.Second},
+		"only one denies":   {[3]testapi.Behavior{deny, refuseEverything, refuseEverything}, 0},
+	} {
+		virtualnet.RunSubtest(t, name, func(t *testing.T) {
+			f := newFixtureWithInterval(t, time.Second)
+			f.SetHalted(true)
+			sender := f.openSender(client.SenderOptions{IsKeyUnused: true})
+			for index, producer := range f.Producers {
+				testapi.SetBehavior(testapi.RestrictToPaths(c.behaviors[index], "/v1/accounts", "/v1/transactions"), producer)
+			}
+			var requestCount atomic.Int32
+			testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				requestCount.Add(1)
+				honest.ServeHTTP(writer, request)
+			}, "/v1/inclusion-lists"), f.Hosts...)
+			endTime := time.Now().Add(cmp.Or(c.maxDelay, 10*time.Second))
+			_, err := sender.Start(f.ctx, newRequest("order", 5))
+			f.requireSuccess(err)
+			if time.Sleep(time.Until(endTime)); (requestCount.Load() > 0) != (c.maxDelay > 0) || time.Now().After(endTime) {
+				t.Errorf("hosts got %d requests for a list, with a maxDelay of %s", requestCount.Load(), c.maxDelay)
+			}
+		})
+	}
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -116,8 +115,11 @@ func (q *commitQueue) newDelivery(batch []change) *delivery {
 	defer s.mutex.Unlock()
 	for _, sent := range batch {
 		d.transfers = append(d.transfers, sent.outgoing)
-		if err := sent.tracker.refusal; err != nil {
-			d.inclusionDelay, d.isCensored = 0, errors.Is(err, errDenied) || errors.Is(err, ErrNoEndpoint)
+		if sent.tracker.refusal != nil {
+			d.inclusionDelay = 0
+		}
+		if read := sent.tracker.unansweredRead; read != nil {
+			d.denied = read.denied
 		}
 	}
 	return d

@@ -40,9 +40,10 @@ type outgoingTransfer struct {
 type delivery struct {
 	client    *Client
 	transfers []*outgoingTransfer
-	// inclusionDelay is the least time before a list is requested. isCensored waives the need for passing blocks.
+	// inclusionDelay is the least time before a list is requested.
 	inclusionDelay time.Duration
-	isCensored     bool
+	// denied is nil or that of an accountRead. Closing it waives inclusionDelay and the need for passing blocks.
+	denied <-chan struct{}
 	// getFunds returns the sender's newest verified state, or nil.
 	getFunds func() *Account
 	// onPoll is called after each request for the latest block. It returns the highest nonce that is worth listing.

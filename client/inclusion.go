@@ -32,31 +32,41 @@ func (d *delivery) watchChain(ctx context.Context) {
 	knownNumber := c.getLatestNumber()
 	startNumber := knownNumber + uint64(c.verifier.getTimeSinceAdvance()/c.chain.GetLatestEpoch().BlockInterval())
 	var listTime time.Time
-	if d.isCensored {
-		listTime = startTime
-	} else {
-		timing.Sleep(ctx, d.inclusionDelay)
-	}
+	// waitContext ends the first wait or poll that overlaps the denial.
+	waitContext, endWait := context.WithCancel(ctx)
+	defer endWait()
+	d.tasks.Go(func() {
+		select {
+		case <-d.denied:
+			endWait()
+		case <-ctx.Done():
+		}
+	})
+	timing.Sleep(waitContext, d.inclusionDelay)
 	polls := backoff{minRetryDelay, min(maxRetryDelay, c.clock.getHaltTimeout()/2)}
 	waitForPoll := func() {
 		if remaining := time.Until(listTime); remaining > 0 && remaining < polls.step {
-			timing.Sleep(ctx, remaining)
+			timing.Sleep(waitContext, remaining)
 		} else {
-			polls.sleep(ctx, nil)
+			polls.sleep(waitContext, nil)
 		}
 	}
 	for pollIndex, polledNumber, isHostTurn := 0, uint64(0), false; ctx.Err() == nil; pollIndex++ {
+		isNewlyDenied := waitContext != ctx && isClosed(d.denied)
+		if isNewlyDenied {
+			waitContext, listTime = ctx, time.Now()
+		}
 		// Polls alternate between producers and hosts. A producer that holds the request answers it when it has news,
 		// so it is not polled during a stall or the wait after one. An overloaded one is polled only if a host was not enough.
 		isHolding, isOverloaded := d.requests.getProducerState()
 		isHostTurn = pollIndex == 0 && isOverloaded || pollIndex > 0 && !isHostTurn
 		isStalled := polledNumber <= startNumber && listTime.IsZero() || time.Until(listTime) > 0
-		if pollIndex > 0 && !isHostTurn && (isHolding && isStalled || isOverloaded && !listTime.IsZero() && len(unlisted) == 0) {
+		if pollIndex > 0 && !isNewlyDenied && !isHostTurn && (isHolding && isStalled || isOverloaded && !listTime.IsZero() && len(unlisted) == 0) {
 			waitForPoll()
 			continue
 		}
 		d.checkDeadline(ctx, polledNumber) // A timely receipt has had one backoff step to arrive.
-		if (pollIndex > 0 || !d.isCensored) && c.certificates.pollLatestCertificate(ctx, isHostTurn) == nil {
+		if !isNewlyDenied && c.certificates.pollLatestCertificate(waitContext, isHostTurn) == nil {
 			startNumber = min(startNumber, c.getLatestNumber())
 		}
 		latest, maxNonce := c.getLatestNumber(), d.onPoll()

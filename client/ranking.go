@@ -119,6 +119,16 @@ func (s *endpointSet) discoverRoles(ctx context.Context, extraDelay, maxDelay ti
 	<-waitContext.Done()
 }
 
+// countRole reports whether endpoint has stated role, and how many endpoints have.
+func (s *endpointSet) countRole(role api.Role, endpoint *Endpoint) (hasRole bool, count int) {
+	for index, other := range s.endpoints {
+		if s.roles[index].Load() == role {
+			hasRole, count = hasRole || other.base == endpoint.base, count+1
+		}
+	}
+	return hasRole, count
+}
+
 func (s *endpointSet) bindEndpoint(index int) *Endpoint {
 	bound := *s.endpoints[index]
 	bound.httpClient, bound.suggestedFee = s.httpClient, &s.suggestedFee

@@ -56,10 +56,15 @@ func (c *Client) readAdvancingAccount(ctx context.Context, address protocol.Addr
 
 // requestAccount returns the first current state that a producer proves, or else the newest.
 func (c *Client) requestAccount(ctx context.Context, address protocol.Address) (*Account, error) {
+	return c.requestObservedAccount(ctx, address, func(*Endpoint) {})
+}
+
+// requestObservedAccount is requestAccount, and calls onDenial, concurrently, for each refusal that is not transient.
+func (c *Client) requestObservedAccount(ctx context.Context, address protocol.Address, onDenial func(*Endpoint)) (*Account, error) {
 	if err := c.recorder.saveProgress(); err != nil { // another process may have seen a later block
 		return nil, err
 	}
-	account, err := c.requestAccountFrom(ctx, address, c.getLatestNumber())
+	account, err := c.requestAccountFrom(ctx, address, c.getLatestNumber(), onDenial)
 	if err != nil || !account.isStale {
 		return account, err
 	}
@@ -67,15 +72,17 @@ func (c *Client) requestAccount(ctx context.Context, address protocol.Address) (
 	if _, _ = c.RefreshLatestCertificate(ctx); c.getLatestNumber() == account.GetCompleteNumber() {
 		return account, nil
 	}
-	return c.requestAccountFrom(ctx, address, c.getLatestNumber())
+	return c.requestAccountFrom(ctx, address, c.getLatestNumber(), onDenial)
 }
 
-func (c *Client) requestAccountFrom(ctx context.Context, address protocol.Address, minimumNumber uint64) (*Account, error) {
+func (c *Client) requestAccountFrom(ctx context.Context, address protocol.Address, minimumNumber uint64, onDenial func(*Endpoint)) (*Account, error) {
 	return retryWhileBehind(ctx, func() (*Account, error) {
 		return requestVerified(ctx, c, c.endpoints.listEndpoints(api.RoleProducer), c.answerTimer, (*Account).GetCompleteNumber,
 			func(ctx context.Context, endpoint *Endpoint) (*Account, error) {
 				account, err := c.readAccount(ctx, endpoint, address, minimumNumber)
 				switch {
+				case !isTransient(err):
+					onDenial(endpoint)
 				case err != nil:
 				case account.Proof.IsAfterBucket:
 					return nil, endpoint.wrapError(fmt.Errorf("the proof is of the state after bucket %d, expected the state after a block", account.Proof.Bucket))

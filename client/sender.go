@@ -171,7 +171,9 @@ func (s *Sender) loadState() (open map[protocol.Reference]*Payment, err error) {
 
 // Close stops tracking and releases the key's lock. Open payments may still execute; the next OpenSender resumes them.
 func (s *Sender) Close() {
+	s.mutex.Lock() // startRead adds no task after this
 	s.stop(ErrSenderClosed)
+	s.mutex.Unlock()
 	s.tasks.Wait()
 	s.release()
 }

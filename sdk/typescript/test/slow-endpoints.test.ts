@@ -8,7 +8,7 @@ import { getElement } from '../src/errors.ts';
 import { getCheckpoint } from '../src/index.ts';
 import { signTransfer } from '../src/protocol/transfer.ts';
 import { HISTORY_PATH } from './support/manual-network.ts';
-import { buildRefusal, buildTransactionList, MockNetwork, neverRespond } from './support/mock-network.ts';
+import { buildRefusal, buildTransactionList, MockNetwork, neverRespond, type Behavior } from './support/mock-network.ts';
 import { getTestAddress, getTestSigner } from './support/test-chain.ts';
 import { openWallet, REQUEST } from './support/wallets.ts';
 
@@ -113,3 +113,24 @@ test('a preferred endpoint is asked first while it works', async () => {
   assert.ok(network.requestLog.some((request) => request.startsWith('producer0')));
   await assert.rejects(network.openClient({ preferredUrls: ['http://other.invalid'] }), { code: 'invalid_argument', message: /preferredUrls\[0\]/ });
 });
+
+const deny: Behavior = () => buildRefusal(404, 'not_found');
+const denySlowly: Behavior = () => sleep(1500).then(() => buildRefusal(404, 'not_found'));
+const shedLoad: Behavior = () => buildRefusal(429, 'overloaded');
+for (const [name, behaviors, needsList] of [
+  ['one is slow', [denySlowly, deny, deny], true],
+  ['one is silent', [neverRespond, deny, deny], true],
+  ['one is overloaded', [shedLoad, deny, deny], true],
+  ['all are slow', [denySlowly, denySlowly, denySlowly], true],
+  ['only one denies', [deny, shedLoad, shedLoad], false],
+] as const) {
+  test(`producers deny a wallet in a halt, and ${name}`, async () => {
+    const network = new MockNetwork();
+    network.addBlock();
+    network.isHalted = true;
+    const wallet = await openWallet(network, { producerUrls: behaviors.map((_, index) => `http://producer${index}.invalid`) }, { isKeyUnused: true });
+    for (const [index, behavior] of behaviors.entries()) network.behaviors[`producer${index}`] = (request) => (request.path.includes('/certificates') ? undefined : behavior(request));
+    await wallet.send(REQUEST, { timeoutMs: 15_000 });
+    assert.equal(network.requestLog.some((request) => request.endsWith('/inclusion-lists')), needsList);
+  });
+}

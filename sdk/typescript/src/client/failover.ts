@@ -43,13 +43,17 @@ export function listEndpoints(...pools: EndpointPool[]): Endpoint[] {
 export class FailoverError extends BucketchainError {
   /** Every endpoint refused in a way that neither load nor a slow chain causes. */
   readonly isDenied: boolean;
+  /** Over a third of them refused in that way, which fewer faulty ones cannot cause. */
+  readonly isWidelyDenied: boolean;
   /** An endpoint's answer was malformed or did not verify. */
   readonly hasInvalidAnswer: boolean;
 
   constructor(failures: BucketchainError[]) {
     const code = (['unexplained_balance', 'stale', 'wrong_chain'] as const).find((candidate) => failures.some((failure) => failure.code === candidate)) ?? 'unavailable';
     super(code, `no endpoint gave a valid answer: ${failures.map(({ message }) => message).join('; ') || 'none is configured for this request'}`);
-    this.isDenied = failures.every((failure) => failure instanceof EndpointError && failure.isDenial);
+    const denialCount = failures.filter((failure) => failure instanceof EndpointError && failure.isDenial).length;
+    this.isDenied = denialCount === failures.length;
+    this.isWidelyDenied = this.isDenied || 3 * denialCount > failures.length;
     this.hasInvalidAnswer = failures.some((failure) => hasErrorCode(failure, 'invalid_encoding', 'invalid_proof'));
   }
 }

@@ -64,7 +64,7 @@ interface SigningOptions {
 export class PaymentSigner {
   readonly address: Address;
   lastAccount: VerifiedAccount | undefined;
-  /** Every producer denied the last read of the account, which only censors do. */
+  /** Over a third of the producers denied the last read of the account, which only censors do, and none proved it. */
   isReadDenied = false;
   private readonly options: SigningOptions;
   readonly confirmation = new NonceConfirmation();
@@ -386,7 +386,7 @@ export class PaymentSigner {
       if (!hasErrorCode(error, 'unavailable', 'stale', 'wrong_chain')) throw error;
       this.isBalanceCurrent = false;
       this.setHead((await client.getLatestBlock()).header.number);
-      this.isReadDenied = error instanceof FailoverError && error.isDenied;
+      this.isReadDenied = error instanceof FailoverError && error.isWidelyDenied;
       if (isKeyUnused || (await store.readState()).accountNonce !== undefined) return undefined;
       // A list request would only add load to a chain that finalizes nothing.
       if ((await client.getNetworkState()) !== 'live') throw error;
