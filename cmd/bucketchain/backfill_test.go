@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -81,8 +82,17 @@ func TestGatewayAheadOfTheSharedSnapshotFetchesBlocks(t *testing.T) {
 		gateway := startBinary(t, "gateway", "--genesis-hash", chain.ID.String(), "--upstreams", producerURL, "--data-dir", filepath.Join(directory, "gateway"),
 			"--api-address", address, "--set", "gateway.snapshot_sync_distance=5")
 		waitForNumber(t, "http://"+address, number)
-		if gateway.terminate(t); strings.Count(readFile(t, gateway.stderrPath), "downloading a snapshot") > 3 {
-			t.Error("the gateway kept asking for a snapshot that is below its head")
+		gateway.terminate(t)
+		// A stall of 5 blocks causes another request, but only at a later head.
+		log := readFile(t, gateway.stderrPath)
+		heads := regexp.MustCompile(`downloading a snapshot.* final_number=(\d+)`).FindAllStringSubmatch(log, -1)
+		if len(heads) != strings.Count(log, "downloading a snapshot") {
+			t.Fatalf("a request for a snapshot has no final_number:\n%s", log)
+		}
+		for index := 3; index < len(heads); index++ {
+			if heads[index][1] == heads[index-3][1] {
+				t.Fatalf("the gateway kept asking for a snapshot that is below its head, %s", heads[index][1])
+			}
 		}
 	}
 }

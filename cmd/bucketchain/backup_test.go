@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
@@ -24,13 +25,17 @@ func startPaidDevnet(t *testing.T, flags ...string) (directory string, producer,
 func TestOnlyABackupRecoversBlocksThatTheHostsHaveDeleted(t *testing.T) {
 	directory, producer, host := startPaidDevnet(t, "--set", "checker.bucket_retention_minutes=1", "--set", "retention.certificate_count=4")
 	paidNumber := waitForNumber(t, producer.APIURL, 0)
-	t.Parallel()              // The shortest retention passes while the other tests run.
-	const retainedCount = 300 // the blocks of one minute
-	number := waitForNumber(t, host.APIURL, paidNumber+retainedCount/2)
+	t.Parallel() // The shortest retention passes while the other tests run.
+	// The block with recentNumber is built after startTime.
+	startTime, recentNumber := time.Now(), waitForNumber(t, producer.APIURL, 0)+4
+	waitForNumber(t, host.APIURL, recentNumber)
 	endpoint := client.NewEndpoint(host.APIURL, nil)
-	if _, err := endpoint.GetCertificate(t.Context(), number-retainedCount/2); err != nil {
-		t.Errorf("the host lacks a certificate within bucket_retention_minutes: %v", err)
-	}
+	waitUntil(t, "half of bucket_retention_minutes has passed", func() bool {
+		if _, err := endpoint.GetCertificate(t.Context(), recentNumber); err != nil && time.Since(startTime) < time.Minute {
+			t.Fatalf("the host lacks a certificate within bucket_retention_minutes: %v", err)
+		}
+		return time.Since(startTime) > time.Minute/2
+	})
 	waitUntil(t, "the host prunes the payment's certificate", func() bool {
 		_, err := endpoint.GetCertificate(t.Context(), paidNumber)
 		return client.GetErrorCode(err) == api.CodePruned

@@ -14,7 +14,7 @@ func TestHostWithABlockedLogVotesAndStops(t *testing.T) {
 	network, manifest := startDevnet(t, t.TempDir(), slices.Concat(smallSizeFlags, strings.Fields("--producers 1 --hosts 1"))...)
 	producer, host := manifest.Nodes[0], manifest.Nodes[1]
 	number := waitForNumber(t, producer.APIURL, 1)
-	network.terminate(t)
+	stopDevnet(t, network, manifest)
 	reader, writer, err := os.Pipe()
 	requireSuccess(t, err)
 	defer reader.Close()

@@ -71,11 +71,7 @@ func TestChangedBitInEachRegionOfEachFileOfEachRole(t *testing.T) {
 	runJSON(t, &payment, "wallet", "send", "--genesis", manifest.Genesis, "--endpoints", manifest.Nodes[0].APIURL, "--state-dir", filepath.Join(directory, "wallet"),
 		"--test-account", "0", "--to-test-account", "1", "--amount", "250")
 	lastNumber := waitForNumber(t, manifest.Nodes[2].APIURL, max(payment.Number, 40))
-	network.terminate(t)
-	// The devnet's ports are one block, which a concurrent test must not take between two starts.
-	reservation, err := devnet.ReservePorts(2*len(manifest.Nodes), []int{devnet.ParsePort(strings.TrimPrefix(manifest.Nodes[0].APIURL, "http://"))})
-	requireSuccess(t, err)
-	defer reservation.Release()
+	stopDevnet(t, network, manifest)
 	paths := []string{"/v1/transactions/" + payment.ID.String()}
 	for number := uint64(1); number <= lastNumber; number++ {
 		paths = append(paths, fmt.Sprint("/v1/blocks/", number), fmt.Sprint("/v1/certificates/", number))

@@ -48,6 +48,10 @@ func TestDevnetStopsCleanlyAndResumesOnOtherPorts(t *testing.T) {
 	number := waitForNumber(t, manifest.Nodes[0].APIURL, 2)
 	requireSuccess(t, syscall.Kill(manifest.Nodes[1].PID, syscall.SIGSTOP))
 	first.terminate(t)
+	// The resumed devnet finds this port in use. A concurrent test could take it later.
+	listener, err := net.Listen("tcp", strings.TrimPrefix(manifest.Nodes[0].APIURL, "http://"))
+	requireSuccess(t, err)
+	defer listener.Close()
 	for _, node := range manifest.Nodes {
 		if !isGone(node) || !strings.HasSuffix(readFile(t, node.LogFile), `msg="node stopped" node=`+node.Name) {
 			t.Errorf("%s did not shut down gracefully:\n%s", node.Name, readFile(t, node.LogFile))
@@ -58,9 +62,6 @@ func TestDevnetStopsCleanlyAndResumesOnOtherPorts(t *testing.T) {
 	}
 	requireRefusal(t, "--checkers is 50, but the existing network has 40", "devnet", "--dir", directory, "--checkers", "50")
 
-	listener, err := net.Listen("tcp", strings.TrimPrefix(manifest.Nodes[0].APIURL, "http://"))
-	requireSuccess(t, err)
-	defer listener.Close()
 	_, resumed := startDevnet(t, directory, "--buckets", "2")
 	if resumedNumber := waitForNumber(t, resumed.Nodes[0].APIURL, 0); resumedNumber <= number {
 		t.Fatalf("the resumed chain is at number %d, expected above %d", resumedNumber, number)

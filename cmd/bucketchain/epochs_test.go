@@ -21,13 +21,15 @@ func TestWalletsAndAuditsFollowEpochsThatPayRewards(t *testing.T) {
 	}
 	send("old.bin")
 	var stake wallet.StakeView
+	runJSON(t, &stake, strings.Fields("stake status --dir network --bond 0 --json")...)
+	lastEpoch := stake.Epoch + 4
 	// An update's snapshot may precede the transfer, so its fee is paid out in the second epoch after it at the latest.
 	for endpoint := client.NewEndpoint(manifest.Nodes[0].APIURL, nil); stake.Earnings == nil || stake.Earnings.Paid == 0; {
 		waitUntil(t, "the next epoch begins", func() bool {
 			status, err := endpoint.GetStatus(t.Context())
 			return err == nil && status.Epoch > max(stake.Epoch, 1)
 		})
-		if runJSON(t, &stake, strings.Fields("stake status --dir network --bond 0 --json")...); stake.Epoch > 20 {
+		if runJSON(t, &stake, strings.Fields("stake status --dir network --bond 0 --json")...); stake.Epoch > lastEpoch && (stake.Earnings == nil || stake.Earnings.Paid == 0) {
 			t.Fatalf("epoch %d has paid no reward", stake.Epoch)
 		}
 	}

@@ -190,3 +190,12 @@ func reserveConsecutivePorts(t *testing.T, count int) int {
 		}
 	}
 }
+
+// stopDevnet ends the devnet and reserves its block of ports again, so that no concurrent test takes those that the nodes reuse.
+func stopDevnet(t *testing.T, network *process, manifest *devnet.Manifest) {
+	t.Helper()
+	network.terminate(t)
+	reservation, err := devnet.ReservePorts(2*len(manifest.Nodes), []int{devnet.ParsePort(strings.TrimPrefix(manifest.Nodes[0].APIURL, "http://"))})
+	requireSuccess(t, err)
+	t.Cleanup(reservation.Release)
+}

@@ -11,7 +11,7 @@ func TestLastNumberAppliesToEveryDataDirectory(t *testing.T) {
 	t.Chdir(t.TempDir())
 	network, manifest := startDevnet(t, "old", slices.Concat(smallSizeFlags, []string{"--producers", "1", "--hosts", "1"})...)
 	waitForNumber(t, manifest.Nodes[1].APIURL, 0)
-	network.terminate(t)
+	stopDevnet(t, network, manifest)
 	split := func(command string) []string { return strings.Fields(command + " --config old/host-0/config.toml") }
 	const stop = "checker record stop --dir statements --permanently --number 1000"
 

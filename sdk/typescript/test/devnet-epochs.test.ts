@@ -19,7 +19,9 @@ after(() => devnet.stop());
 
 const REQUEST = { idempotencyKey: 'order', recipient: getTestAddress(99), amount: 10n, fee: 3n };
 const WAIT = { timeoutMs: 60_000 };
-const VERIFIERS = Object.entries({ JavaScript: {}, native: { nativeVerifier } });
+/** Each storage keeps the verified epochs for the later tests, so that a slow run adds no work to a call. */
+const OPTIONS = { JavaScript: { storage: new MemoryStorage() }, native: { storage: new MemoryStorage(), nativeVerifier } };
+const VERIFIERS = Object.entries(OPTIONS);
 
 async function waitForEpoch(index: number): Promise<void> {
   const readEpochIndex = async () => ((await (await fetch(`${devnet.producerUrl}/v1/status`)).json()) as { epoch: number }).epoch;
@@ -27,7 +29,7 @@ async function waitForEpoch(index: number): Promise<void> {
 }
 
 test('phones of both verifiers miss the migration and two boundaries, pay with their pin, and verify old and new receipts offline', { timeout: 240_000 }, async () => {
-  const phones = VERIFIERS.map(([, options], index) => ({ options: { ...options, storage: new MemoryStorage() }, signer: getTestSigner(10 + index) }));
+  const phones = VERIFIERS.map(([, options], index) => ({ options, signer: getTestSigner(10 + index) }));
   const sendOrders = (idempotencyKey: string) => Promise.all(phones.map(async ({ options, signer }) => {
     const client = await devnet.openClient(options);
     const { receipt, detail } = await new Wallet(client, signer).send({ ...REQUEST, idempotencyKey }, WAIT);
@@ -48,12 +50,12 @@ test('phones of both verifiers miss the migration and two boundaries, pay with t
 // These use the migrated network.
 for (const [index, [name, options]] of VERIFIERS.entries()) {
   test(`${name}: a wallet pays in version 3, and a failed transfer proves the fee that it paid`, async () => {
-    const [signer, storage] = [getTestSigner(20 + index), new MemoryStorage()];
+    const signer = getTestSigner(20 + index);
     // Without a read of the account, the second payment is signed although the first has left a balance of 5.
-    const wallet = new Wallet(await devnet.openClient({ ...options, storage, fetch: refuseAccountReads(fetch) }), signer, { isKeyUnused: true });
+    const wallet = new Wallet(await devnet.openClient({ ...options, fetch: refuseAccountReads(fetch) }), signer, { isKeyUnused: true });
     const payments = await Promise.all(['first', 'second'].map((idempotencyKey) => wallet.send({ ...REQUEST, idempotencyKey, amount: DEVNET_BALANCE - 8n }, WAIT)));
     assert.deepEqual(payments.map(({ state, receipt }) => [state, receipt?.block.header.version, receipt?.paidFee]), [['final', 3, undefined], ['failed', 3, 3n]]);
-    const { isComplete, entries } = await (await devnet.openClient({ ...options, storage })).getStatement(wallet.address);
+    const { isComplete, entries } = await (await devnet.openClient(options)).getStatement(wallet.address);
     assert.deepEqual([isComplete, entries.map(({ paidFee }) => paidFee)], [true, [3n, 3n]]);
   });
 }
@@ -65,7 +67,7 @@ test('the sponsor service pays for a phone up to its limit, and prepared payment
   const service = spawn(devnet.binary, ['sponsor', '--dir', devnet.directory, '--test-account=31', '--accounts', accountsPath, ...limitFlags, '--listen=127.0.0.1:0'], { stdio: ['ignore', 'pipe', 'inherit'] });
   context.after(() => service.kill());
   const url = /http:[^,]+/.exec(String(await once(service.stdout, 'data')))?.[0] ?? '';
-  const [client, signer, sponsor] = [await devnet.openClient(), getTestSigner(30), createHttpSponsor(url, { timeoutMs: 60_000 })];
+  const [client, signer, sponsor] = [await devnet.openClient(OPTIONS.JavaScript), getTestSigner(30), createHttpSponsor(url, { timeoutMs: 60_000 })];
   const runWallet = (...words: string[]) => runCommand(devnet.binary, ['wallet', ...words]);
   const networkFlags = ['--dir', devnet.directory, '--sponsor-url', url];
 

@@ -40,7 +40,7 @@ test('a new key receives concurrent payments, spends them, and lists both with p
 });
 
 test('a watch gets each payment once although its producer is paused, and a statement proves the same payments', async () => {
-  const [client, payer] = [await devnet.openClient({ requestTimeoutMs: 1000 }), new Wallet(await devnet.openClient(), getTestSigner(20))];
+  const [client, payer] = [await devnet.openClient(), new Wallet(await devnet.openClient(), getTestSigner(20))];
   const [recipient, controller, amounts] = [getTestAddress(1000), new AbortController(), [] as bigint[]];
   const onUpdate = ({ incoming }: Statement) => amounts.push(...incoming.map(({ credit }) => credit)) === 3 && controller.abort();
   const watch = client.watchPayments(recipient, { start: getCheckpoint(await client.getAccount(recipient)), onUpdate, pollTimeoutMs: 1000, signal: controller.signal });
@@ -116,7 +116,7 @@ test('the packed package, installed in an empty project, pays and verifies', asy
 
 test('frozen producers show as a halt, and the payment completes once after they resume', async () => {
   const storage = new MemoryStorage();
-  const wallet = new Wallet(await devnet.openClient({ storage, haltTimeoutMs: 2000, requestTimeoutMs: 1000 }), getTestSigner(6), { expiryBlocks: 1000 });
+  const wallet = new Wallet(await devnet.openClient({ storage, haltTimeoutMs: 2000 }), getTestSigner(6), { expiryBlocks: 1000 });
   await wallet.getAccount();
   const controller = new AbortController();
   const payment = await devnet.pauseNodes(devnet.producers, () => wallet.send(REQUEST, { timeoutMs: 60_000, signal: controller.signal, onUpdate: ({ state }) => (state === 'halted' ? controller.abort() : undefined) }));

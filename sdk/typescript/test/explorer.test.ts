@@ -4,8 +4,9 @@ import { after, before, test, type TestContext } from 'node:test';
 import { buildSync } from 'esbuild';
 import type { Browser, BrowserContext, Page } from 'playwright-core';
 import { BUNDLE_OPTIONS } from '../explorer/bundle.ts';
+import { VISIBLE_ROW_COUNT } from '../explorer/messages.ts';
 import { getElement } from '../src/errors.ts';
-import { Block, Certificate, convertAddressToHex, encode, Wallet } from '../src/index.ts';
+import { Block, Certificate, convertAddressToHex, encode, MemoryStorage, Wallet } from '../src/index.ts';
 import { launchBrowser } from './support/browser.ts';
 import { Devnet, DEVNET_BALANCE, PACKAGE_DIRECTORY } from './support/devnet.ts';
 import { buildRefusal, encodeField } from './support/mock-network.ts';
@@ -15,6 +16,8 @@ import { getVectorData, vectors } from './support/vectors.ts';
 import { refuseAccountReads } from './support/wallets.ts';
 
 const MARKUP = '<img src=x onerror=alert(1)><b>memo</b>';
+/** It only ends a payment that would otherwise hang. */
+const WAIT = { timeoutMs: 180_000 };
 
 const devnet = new Devnet();
 let browser: Browser | undefined;
@@ -356,7 +359,8 @@ test('an open account follows its payments, and Back from a payment shows its he
   const page = await openPage(context, `${devnet.producerUrl}/#/account/${getTestAddress(23)}`);
   await page.setViewportSize({ width: 390, height: 800 });
   await waitForText(page, '#lookup-result', '1,000,000,000');
-  await Promise.all(Array.from({ length: 20 }, (_, index) => wallet.send({ idempotencyKey: String(index), recipient: getTestAddress(23), amount: 1n })));
+  const payments = await Promise.all(Array.from({ length: 20 }, (_, index) => wallet.send({ idempotencyKey: String(index), recipient: getTestAddress(23), amount: 1n }, WAIT)));
+  assert.deepEqual(new Set(payments.map(({ state }) => state)), new Set(['final']));
   await waitForText(page, '#lookup-result', '1,000,000,020');
   await page.locator('#lookup-result a[href^="#/transfer"]').last().click();
   await waitForText(page, '#lookup-title', /^Transfer$/);
@@ -393,11 +397,13 @@ test('a page that opened in an earlier epoch shows a later list, and a failed tr
   await waitForText(page, '#network-state', 'Live');
   const readEpoch = async () => ((await (await fetch(`${epochDevnet.producerUrl}/v1/status`)).json()) as { epoch: number }).epoch;
   for (const firstEpoch = await readEpoch(); (await readEpoch()) === firstEpoch; ) await page.waitForTimeout(200);
-  const listed = new Wallet(await epochDevnet.openClient({ producerUrls: [] }), getTestSigner(1), { isKeyUnused: true, censorshipTimeoutMs: 0 });
-  const { id = '' } = await listed.send({ idempotencyKey: 'listed', recipient: getTestAddress(2), amount: 7n });
+  // The second client finds the epochs that the first has verified.
+  const storage = new MemoryStorage();
+  const listed = new Wallet(await epochDevnet.openClient({ storage, producerUrls: [] }), getTestSigner(1), { isKeyUnused: true, censorshipTimeoutMs: 0 });
+  const { id = '' } = await listed.send({ idempotencyKey: 'listed', recipient: getTestAddress(2), amount: 7n }, WAIT);
   await waitForText(page, '#lists tr', id.slice(0, 8));
-  const wallet = new Wallet(await epochDevnet.openClient({ fetch: refuseAccountReads(fetch) }), getTestSigner(3), { isKeyUnused: true });
-  await wallet.send({ idempotencyKey: 'failed', recipient: getTestAddress(2), amount: DEVNET_BALANCE, fee: 5n });
+  const wallet = new Wallet(await epochDevnet.openClient({ storage, fetch: refuseAccountReads(fetch) }), getTestSigner(3), { isKeyUnused: true });
+  await wallet.send({ idempotencyKey: 'failed', recipient: getTestAddress(2), amount: DEVNET_BALANCE, fee: 5n }, WAIT);
   await lookUp(page, wallet.address);
   await waitForText(page, '#lookup-result', /Not sent to.*fee −5failed/);
   assert.ok(await page.isHidden('#rejection'));
@@ -407,12 +413,16 @@ test('new blocks neither move the page nor take the focus', async (context) => {
   const page = await openPage(context, devnet.producerUrl);
   await page.setViewportSize({ width: 390, height: 800 });
   await waitForText(page, '#wallet-account', 'holds');
+  // The parts above the wallet load independently.
+  await page.locator('#blocks tr').nth(VISIBLE_ROW_COUNT - 1).waitFor();
+  await page.locator('#buckets .cell').first().waitFor();
+  await page.locator('#lists-note, #faults-note', { hasText: 'Loading' }).first().waitFor({ state: 'detached' });
   const link = page.locator('#blocks a').last();
   await link.focus();
   const readLayout = () => page.evaluate("[document.activeElement.href, scrollY, document.getElementById('wallet').offsetTop]");
   const layout = await readLayout();
-  const number = Number(await page.innerText('#final-number'));
-  while (Number(await page.innerText('#final-number')) < number + 13) await page.waitForTimeout(200);
+  const readNumber = async () => BigInt((await page.innerText('#final-number')).replaceAll(',', ''));
+  for (const lastNumber = (await readNumber()) + 13n; (await readNumber()) < lastNumber; ) await page.waitForTimeout(200);
   assert.deepEqual(await readLayout(), layout);
 });
 
@@ -464,7 +474,8 @@ test('two tabs of an app on localStorage and the WebAssembly library pay each or
 });
 
 test('a checker names a paused host, and a producer shows where the time of a transfer went', async (context) => {
-  const { id = '' } = await new Wallet(await devnet.openClient({ producerUrls: [devnet.producerUrl] }), getTestSigner(30)).send({ idempotencyKey: 'traced', recipient: getTestAddress(31), amount: 1n });
+  // Without checkers, only an answer of this producer can end the payment.
+  const { id = '' } = await new Wallet(await devnet.openClient({ producerUrls: [devnet.producerUrl], checkerUrls: [] }), getTestSigner(30)).send({ idempotencyKey: 'traced', recipient: getTestAddress(31), amount: 1n }, WAIT);
   await waitForText(await openPage(context, `${devnet.producerUrl}/#/transfer/${id}`), '.claims', /request.*seal.*answer: executed/);
   const page = await openPage(context, getElement(devnet.checkers, 0).api_url);
   await page.click('a[href="#/participation"]');
