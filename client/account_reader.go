@@ -31,10 +31,15 @@ const maxProofAge = 2 * time.Minute
 
 // getMaxProofAge is shorter with short epochs, so that a higher min_fee cannot be announced and apply between two answers.
 func (r *accountReader) getMaxProofAge() time.Duration {
-	if configuration := r.sender.client.chain.GetLatestEpoch().Configuration; configuration != nil {
+	if configuration := r.sender.client.getNextEpoch().Configuration; configuration != nil {
 		return min(maxProofAge, configuration.GetGracePeriod()/2)
 	}
 	return maxProofAge
+}
+
+// isProofRecent reports whether the last proof may replace a read. The caller holds the mutex.
+func (r *accountReader) isProofRecent() bool {
+	return time.Since(r.proofTime).Abs() < r.getMaxProofAge()
 }
 
 // preparation is the outcome of prepareToSign.
@@ -45,81 +50,113 @@ type preparation struct {
 	refusal error
 	// unansweredRead is the read that had not proved the account, and may still be running, or nil.
 	unansweredRead *accountRead
+	// hasCaughtUp is set in the attempt after errCaughtUp.
+	hasCaughtUp bool
 }
 
 // prepareToSign learns the account's nonce and a recent block number, unless a producer has proved them recently
 // and mustRead is not set. Once the nonce is known, a refused or slow read delays a payment by at most two hedge delays.
 func (r *accountReader) prepareToSign(ctx context.Context, mustRead bool) (prepared preparation, err error) {
-	s := r.sender
-	c, startTime := s.client, time.Now()
+	startTime := time.Now()
 	err = r.preparations.run(ctx, -1, func(ctx context.Context) error {
-		s.mutex.Lock()
-		isNonceKnown := s.nonces.IsKnown
-		// With IsOnlyDevice, another device may have taken its turn while the sender was idle.
-		isIdleOnlyDevice := s.options.IsOnlyDevice && !s.confirmation.isConfirmed && len(s.byNonce) == 0 && r.proofTime.Before(startTime)
-		prepared.isNonceAssumed = !mustRead && !isIdleOnlyDevice && time.Since(r.proofTime).Abs() < r.getMaxProofAge()
-		isJoined := !mustRead && !isIdleOnlyDevice && r.lastRead != nil && !isClosed(r.lastRead.ended)
-		if !prepared.isNonceAssumed && !isJoined {
-			r.lastRead = r.startRead()
+		err := r.attemptPreparation(ctx, &prepared, startTime, mustRead)
+		if errors.Is(err, errCaughtUp) {
+			prepared = preparation{hasCaughtUp: true}
+			err = r.attemptPreparation(ctx, &prepared, time.Now(), true)
 		}
-		read := r.lastRead
-		s.mutex.Unlock()
-		if prepared.isNonceAssumed {
-			return nil
+		if err != nil {
+			return err
 		}
-		readTimeout := requestTimeout / 4
-		if isNonceKnown {
-			readTimeout = 2 * max(c.answerTimer.GetDelay(), initialHedgeDelay)
-		}
-		readNonce := func(timeout time.Duration) error {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			account, err := read.waitForAccount(ctx)
-			if err != nil {
-				return err
-			}
-			prepared = preparation{isNonceAssumed: account.isStale || isJoined}
-			r.observeAccount(account)
-			_ = s.history.scanHistory(ctx, false) // another device may have used the nonce of an open payment
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			r.recordProof(account.Certificate)
-			return nil
-		}
-		epochIndex := c.chain.GetLatestEpoch().Index
-		readError := readNonce(readTimeout - time.Since(startTime))
-		if readError == nil {
-			return nil
-		}
-		hasEnded := isClosed(read.ended)
-		prepared.isNonceAssumed, prepared.unansweredRead = true, read
-		if isClosed(read.denied) {
-			prepared.refusal = errDenied
-		} else if hasEnded && !errors.Is(read.err, ErrOlderBlock) {
-			prepared.refusal = read.err
-		}
-		if !c.clock.isRecent(c.GetLatestCertificate().Header.TimestampMS) {
-			if _, err := c.RefreshLatestCertificate(ctx); err != nil {
-				return fmt.Errorf("reading the latest block: %w", err)
-			}
-		}
-		// The read has waited for the same epochs.
-		if c.chain.GetLatestEpoch().Index > epochIndex && prepared.refusal == nil && readNonce(readTimeout) == nil {
-			return nil
-		}
-		if !isNonceKnown {
-			if _, err := r.readAccountThroughCheckers(ctx); err != nil {
-				// Without hosts or without the key, a slow producer is the only source.
-				if !hasEnded && readNonce(math.MaxInt64) == nil {
-					return nil
-				}
-				return fmt.Errorf("reading the nonce: %w", errors.Join(readError, err))
-			}
-			prepared.isNonceAssumed = false
-		}
+		r.sender.client.fetchAnnouncedEpoch(ctx)
 		return nil
 	})
 	return prepared, err
+}
+
+// errCaughtUp reports that the blocks which an attempt has read are as old as its download of missed epochs.
+var errCaughtUp = errors.New("missed epochs have outdated the read")
+
+// attemptPreparation sets prepared for a call of prepareToSign at startTime.
+func (r *accountReader) attemptPreparation(ctx context.Context, prepared *preparation, startTime time.Time, mustRead bool) error {
+	s := r.sender
+	c := s.client
+	// Without an announced epoch, the block interval since the last proof is unknown.
+	lacksEpoch := c.lacksAnnouncedEpoch()
+	s.mutex.Lock()
+	isNonceKnown := s.nonces.IsKnown
+	// With IsOnlyDevice, another device may have taken its turn while the sender was idle.
+	isIdleOnlyDevice := s.options.IsOnlyDevice && !s.confirmation.isConfirmed && len(s.byNonce) == 0 && r.proofTime.Before(startTime)
+	prepared.isNonceAssumed = !mustRead && !isIdleOnlyDevice && !lacksEpoch && r.isProofRecent()
+	isJoined := !mustRead && !isIdleOnlyDevice && r.lastRead != nil && !isClosed(r.lastRead.ended)
+	if !prepared.isNonceAssumed && !isJoined {
+		r.lastRead = r.startRead()
+	}
+	read := r.lastRead
+	s.mutex.Unlock()
+	if prepared.isNonceAssumed {
+		return nil
+	}
+	readTimeout := requestTimeout / 4
+	if isNonceKnown {
+		readTimeout = 2 * max(c.answerTimer.GetDelay(), initialHedgeDelay)
+	}
+	readNonce := func(timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		account, err := read.waitForAccount(ctx)
+		if err != nil {
+			return err
+		}
+		*prepared = preparation{isNonceAssumed: account.isStale || isJoined}
+		r.observeAccount(account)
+		_ = s.history.scanHistory(ctx, false) // another device may have used the nonce of an open payment
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		r.recordProof(account.Certificate)
+		return nil
+	}
+	epochIndex := c.chain.GetLatestEpoch().Index
+	readError := readNonce(readTimeout - time.Since(startTime))
+	if readError == nil {
+		return nil
+	}
+	hasEnded := isClosed(read.ended)
+	prepared.isNonceAssumed, prepared.unansweredRead = true, read
+	if isClosed(read.denied) {
+		prepared.refusal = errDenied
+	} else if hasEnded && !errors.Is(read.err, ErrOlderBlock) {
+		prepared.refusal = read.err
+	}
+	if !c.clock.isRecent(c.GetLatestCertificate().Header.TimestampMS) {
+		if _, err := c.RefreshLatestCertificate(ctx); err != nil {
+			return fmt.Errorf("reading the latest block: %w", err)
+		}
+	}
+	if !prepared.hasCaughtUp && c.chain.GetLatestEpoch().Index > epochIndex && time.Since(startTime) > readTimeout+time.Second {
+		return errCaughtUp
+	}
+	if !isNonceKnown {
+		if _, err := r.readAccountThroughCheckers(ctx); err != nil {
+			// Without hosts or without the key, a slow producer is the only source.
+			if !hasEnded && readNonce(math.MaxInt64) == nil {
+				return nil
+			}
+			return fmt.Errorf("reading the nonce: %w", errors.Join(readError, err))
+		}
+		prepared.isNonceAssumed = false
+	}
+	return nil
+}
+
+// renewProof repeats prepareToSign if a search has outlasted the proof, from which the expiry follows.
+func (r *accountReader) renewProof(ctx context.Context) (err error) {
+	r.sender.mutex.Lock()
+	isRecent := r.isProofRecent()
+	r.sender.mutex.Unlock()
+	if !isRecent {
+		_, err = r.prepareToSign(ctx, true)
+	}
+	return err
 }
 
 // recordProof uses the wall clock, because the monotonic one stops while a device is suspended. The caller holds the mutex.
@@ -131,7 +168,7 @@ func (r *accountReader) recordProof(certificate *protocol.Certificate) {
 func (r *accountReader) estimateLatestNumber() uint64 {
 	latest := r.sender.client.getLatestNumber()
 	if age := time.Since(r.proofTime); age > 0 && age < maxProofAge+requestTimeout {
-		return max(latest, r.proofNumber+uint64(age/r.sender.client.chain.GetLatestEpoch().BlockInterval()))
+		return max(latest, r.proofNumber+r.sender.client.countBlocks(r.proofNumber, age))
 	}
 	return latest
 }
@@ -142,7 +179,7 @@ const fundsReadCount = 3
 // readFunds sets unspentBalance from a new read of the account, through checkers if the producers do not answer.
 func (r *accountReader) readFunds(ctx context.Context) (err error) {
 	s := r.sender
-	readContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	readContext, _, cancel := withDownloadTimeout(ctx, requestTimeout)
 	defer cancel()
 	retries := backoff{minHedgeDelay, maxRetryDelay}
 	for attempt := 1; ; attempt++ {
@@ -229,7 +266,7 @@ func (r *accountReader) readAccountThroughCheckers(ctx context.Context) (*Accoun
 	id := probe.ComputeID(c.chain.ID)
 	hosts := c.endpoints.sampleEndpoints(api.RoleChecker)
 	// The deadline of a list is at most this far away.
-	listingTime := (protocol.ListDeadlineOffset+1)*c.chain.GetLatestEpoch().BlockInterval() + c.clock.getListTimeout()
+	listingTime := (protocol.ListDeadlineOffset+1)*c.getBlockInterval() + c.clock.getListTimeout()
 	account, err := hedgeRequests(ctx, c, hosts[:min(len(hosts), 2*inclusionHostCount)], listingTime/inclusionHostCount, listingTime+requestTimeout,
 		func(ctx context.Context, host *Endpoint) (*Account, error) {
 			if _, err := c.requestList(ctx, host, &probe, r.getFunds(), listingTime); err != nil {

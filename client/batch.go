@@ -120,6 +120,7 @@ func checkDistinctKeys(requests []PaymentRequest) error {
 
 // beginBatch checks the remaining requests of call against a new read of the balance, and begins the call if they pass.
 func (s *Sender) beginBatch(ctx context.Context, call *signingCall) error {
+	s.refreshMinFee(ctx, func() []PaymentRequest { return call.requests })
 	s.mutex.Lock()
 	_, unsigned, err := s.findPayments(call.requests)
 	s.mutex.Unlock()
@@ -130,6 +131,7 @@ func (s *Sender) beginBatch(ctx context.Context, call *signingCall) error {
 		if err = s.reader.readFunds(ctx); err != nil {
 			return fmt.Errorf("reading the balance: %w", err)
 		}
+		s.client.fetchAnnouncedEpoch(ctx)
 		// Another store may have paid a part of the batch. startPayments reports a failure of this search.
 		if s.history.scanHistory(ctx, slices.ContainsFunc(unsigned, (*PaymentRequest).needsHistory)) != nil && ctx.Err() != nil {
 			return newUnfinishedSearchError(ctx)

@@ -66,10 +66,12 @@ type chainView struct {
 	recorder chainRecorder
 	geneses  genesisStore
 	clock    chainClock
+
+	epochSearches epochSearches
 }
 
 func newChainView(config Config) *chainView {
-	view := &chainView{config: config}
+	view := &chainView{config: config, epochSearches: epochSearches{byHash: map[protocol.Hash]*epochSearch{}}}
 	view.recorder.view, view.geneses.view, view.clock.view = view, view, view
 	return view
 }
@@ -108,15 +110,16 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	c.chain = epochs.chain
-	c.answerTimer, c.receiptTimer = NewHedgeTimers(c.chain, config.HedgeDelay)
 	c.pageTimer = NewHedgeTimer(time.Second, max(config.HedgeDelay, initialHedgeDelay))
 	c.verifier = newVerifier(epochs, config.OnCertificate)
+	c.verifier.searchEpoch = c.searchEpoch
 	if err := c.restoreLostEpochs(ctx); err != nil {
 		return nil, err
 	}
 	if err := c.recorder.synchronizeChainRecord(ctx, true); err != nil {
 		return nil, err
 	}
+	c.answerTimer, c.receiptTimer = newHedgeTimers(c.getBlockInterval, config.HedgeDelay)
 	return c, nil
 }
 

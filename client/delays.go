@@ -25,41 +25,50 @@ const (
 // HedgeTimer derives from measured answer times how long a request may stay unanswered before it also goes to
 // another endpoint. It smooths the mean and the deviation as RFC 6298 does. It is safe for concurrent use.
 type HedgeTimer struct {
-	mutex                           sync.Mutex
-	minimum, delay, mean, deviation time.Duration
+	getMinimum             func() time.Duration
+	mutex                  sync.Mutex
+	delay, mean, deviation time.Duration
 }
 
 // NewHedgeTimer returns a timer whose delay is initial until the first observation, and never below minimum.
 func NewHedgeTimer(initial, minimum time.Duration) *HedgeTimer {
-	return &HedgeTimer{minimum: minimum, delay: max(initial, minimum)}
+	return &HedgeTimer{getMinimum: func() time.Duration { return minimum }, delay: initial}
 }
 
 // NewHedgeTimers returns a wallet's timers for small answers and for receipts. minimum is Config.HedgeDelay, and may be 0.
 func NewHedgeTimers(chain *protocol.Chain, minimum time.Duration) (answer, receipt *HedgeTimer) {
-	interval := chain.GetLatestEpoch().BlockInterval()
-	minimum = cmp.Or(minimum, min(max(interval/8, minHedgeDelay), initialHedgeDelay))
-	return NewHedgeTimer(initialHedgeDelay, minimum), NewHedgeTimer(interval*3/2+initialHedgeDelay, max(interval*3/2, minimum))
+	return newHedgeTimers(func() time.Duration { return chain.GetLatestEpoch().BlockInterval() }, minimum)
+}
+
+// newHedgeTimers returns timers whose least delays follow getInterval.
+func newHedgeTimers(getInterval func() time.Duration, minimum time.Duration) (answer, receipt *HedgeTimer) {
+	getMinimum := func() time.Duration {
+		return cmp.Or(minimum, min(max(getInterval()/8, minHedgeDelay), initialHedgeDelay))
+	}
+	getReceiptMinimum := func() time.Duration { return max(getInterval()*3/2, getMinimum()) }
+	return &HedgeTimer{getMinimum: getMinimum, delay: initialHedgeDelay}, &HedgeTimer{getMinimum: getReceiptMinimum, delay: getInterval()*3/2 + initialHedgeDelay}
 }
 
 // Observe records the duration of a successful request.
 func (t *HedgeTimer) Observe(duration time.Duration) {
+	// One request that spans a stall must not disable hedging for the following ones.
+	duration = min(duration, 2*t.GetDelay())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	// One request that spans a stall must not disable hedging for the following ones.
-	duration = min(duration, 2*t.delay)
 	if t.mean == 0 {
 		t.mean, t.deviation = duration, duration/2
 	}
 	t.deviation += ((duration - t.mean).Abs() - t.deviation) / 4
 	t.mean += (duration - t.mean) / 8
-	t.delay = max(t.mean+max(3*t.deviation, t.mean/4), t.minimum)
+	t.delay = t.mean + max(3*t.deviation, t.mean/4)
 }
 
 // GetDelay returns the time after which a request is overdue.
 func (t *HedgeTimer) GetDelay() time.Duration {
+	minimum := t.getMinimum()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.delay
+	return max(t.delay, minimum)
 }
 
 // backoff doubles step up to limit. Its jitter keeps clients that failed together from retrying together.

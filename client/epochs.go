@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -118,6 +119,15 @@ func (s *epochSet) isUnknown(header *protocol.Header) bool {
 	return header.IsVersion3 && header.ChainID == chain.ID && epoch == chain.GetLatestEpoch() && header.RegistryHash != epoch.RegistryHash
 }
 
+func (s *epochSet) hasEpoch(hash protocol.Hash) bool {
+	for _, epoch := range slices.Backward(s.chain.ListEpochs()) {
+		if epoch.Record != nil && epoch.RegistryHash == hash {
+			return true
+		}
+	}
+	return false
+}
+
 // ListEpochs calls GET /v1/epochs for the indexes from firstIndex on.
 func (e *Endpoint) ListEpochs(ctx context.Context, firstIndex uint64) (*api.EpochPage, error) {
 	return requestJSON[api.EpochPage](ctx, e, fmt.Sprint("/v1/epochs?from=", firstIndex), nil, maxPageSize)
@@ -151,30 +161,6 @@ func (s *epochSet) verifyWithEpochs(ctx context.Context, endpoint *Endpoint, ver
 		return err
 	}
 	return verify()
-}
-
-// fetchEpochOf asks the endpoints until one proves the epoch of header.
-func (c *Client) fetchEpochOf(ctx context.Context, header *protocol.Header) error {
-	epochs := c.verifier.epochs
-	if epochs.isUnknown(header) {
-		epochs.loadStored()
-	}
-	if !epochs.isUnknown(header) {
-		return nil
-	}
-	_, err := hedgeRequests(ctx, c, c.endpoints.listEndpoints(anyRole), c.pageTimer.GetDelay(), requestTimeout, func(ctx context.Context, endpoint *Endpoint) (any, error) {
-		err := epochs.fetchEpochs(ctx, endpoint, func() bool { return !epochs.isUnknown(header) })
-		if !epochs.isUnknown(header) {
-			return nil, nil
-		} else if err == nil {
-			err = endpoint.wrapError(errors.New("has no such epoch"))
-		}
-		return nil, err
-	})
-	if err != nil {
-		return fmt.Errorf("%w: number %d names an epoch after %d, the latest in the store, and fetching it failed: %w", protocol.ErrUnknownEpoch, header.Number, epochs.getNextIndex()-1, err)
-	}
-	return nil
 }
 
 // GetAnnouncedEpoch returns the latest epoch that an endpoint proves, which may not have begun.

@@ -75,11 +75,15 @@ func (f *epochFixture) serve(behavior testapi.Behavior) string {
 	return server.URL
 }
 
-func (f *epochFixture) openClient(endpoints ...string) *client.Client {
-	f.t.Helper()
+func (f *epochFixture) newConfig(endpoints ...string) client.Config {
 	store, err := client.OpenFileStore(f.directory)
 	f.requireSuccess(err)
-	opened, err := client.Open(f.t.Context(), client.Config{GenesisHash: f.Chain.ID, Genesis: f.Genesis.Light(), Endpoints: endpoints, Store: store})
+	return client.Config{GenesisHash: f.Chain.ID, Genesis: f.Genesis.Light(), Endpoints: endpoints, Store: store}
+}
+
+func (f *epochFixture) openClient(endpoints ...string) *client.Client {
+	f.t.Helper()
+	opened, err := client.Open(f.t.Context(), f.newConfig(endpoints...))
 	f.requireSuccess(err)
 	return opened
 }
@@ -197,30 +201,33 @@ func (s *slowEpochStore) Save(key string, value []byte) error {
 	return s.MemoryStore.Save(key, value)
 }
 
-// The hedged read waits for a mutex, which would stop a virtual clock.
-func TestReadThatIsHedgedDuringTheVerificationOfEpochsDownloadsNone(t *testing.T) {
-	t.Parallel()
-	f := newEpochFixture(t)
-	f.addPayment(0, 0)
-	f.addPayment(30, 1)
-	var readCount, downloadCount atomic.Int32
-	isSaving, isHedged, node := make(chan struct{}), make(chan struct{}), f.handler
-	f.handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if strings.HasPrefix(request.URL.Path, "/v1/epochs") {
-			downloadCount.Add(1)
-		} else if strings.HasPrefix(request.URL.Path, "/v1/transactions") && readCount.Add(1) == 2 {
-			<-isSaving
-			close(isHedged)
+// No virtual time passes while the second read waits for the mutex of the verification.
+func TestReadDuringTheVerificationOfEpochsDownloadsNone(t *testing.T) {
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newEpochFixture(t)
+		f.addPayment(0, 0)
+		f.addPayment(30, 1)
+		var readCount, epochCount atomic.Int32
+		isReadServed, secondError, node := make(chan struct{}), make(chan error, 1), f.handler
+		f.handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if node.ServeHTTP(writer, request); strings.HasPrefix(request.URL.Path, "/v1/transactions") && readCount.Add(1) == 2 {
+				close(isReadServed)
+			}
+		})
+		countEpochs := testapi.EditResponse(func(page *api.EpochPage) { epochCount.Add(int32(len(page.Epochs))) })
+		store := &slowEpochStore{}
+		reader, err := client.Open(t.Context(), client.Config{GenesisHash: f.Chain.ID, Genesis: f.Genesis.Light(), Endpoints: []string{f.serve(countEpochs), f.serve(countEpochs)}, Store: store})
+		f.requireSuccess(err)
+		store.onSave = sync.OnceFunc(func() {
+			go func() {
+				_, err := reader.Fork(nil).GetReceipt(t.Context(), f.GetHead().Transfers[0].ComputeID(f.Chain.ID))
+				secondError <- err
+			}()
+			<-isReadServed
+		})
+		f.requireSuccess(errors.Join(f.readLatestReceipt(reader), <-secondError))
+		if count := epochCount.Load(); count != 31 {
+			t.Errorf("the endpoints served %d epochs, expected each of 31 once", count)
 		}
-		node.ServeHTTP(writer, request)
 	})
-	awaitHedge := sync.OnceFunc(func() { close(isSaving); <-isHedged })
-	// The delay only makes a second download likely. No timing causes one.
-	store := &slowEpochStore{onSave: func() { awaitHedge(); time.Sleep(2 * time.Millisecond) }}
-	reader, err := client.Open(t.Context(), client.Config{GenesisHash: f.Chain.ID, Genesis: f.Genesis.Light(), Endpoints: []string{f.serve(nil), f.serve(nil)}, Store: store})
-	f.requireSuccess(err)
-	f.requireSuccess(f.readLatestReceipt(reader))
-	if count := downloadCount.Load(); count != 1 {
-		t.Errorf("the endpoints got %d requests for epochs, expected 1", count)
-	}
 }

@@ -1,17 +1,41 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/sitarapay/bucketchain/protocol"
 )
+
+// getNextEpoch returns the epoch of the block after the latest. The chain's latest epoch may not have begun.
+func (v *chainView) getNextEpoch() *protocol.Epoch {
+	return v.chain.GetEpoch(v.verifier.GetLatestCertificate().Header.Number + 1)
+}
+
+func (v *chainView) getBlockInterval() time.Duration { return v.getNextEpoch().BlockInterval() }
+
+// countBlocks returns how many blocks follow number within duration, if each takes the interval of its own epoch.
+func (v *chainView) countBlocks(number uint64, duration time.Duration) (count uint64) {
+	chain := v.chain.GetSnapshot()
+	epoch := chain.GetEpoch(number + 1)
+	for _, next := range chain.ListEpochs()[epoch.Index-chain.GetGenesisEpoch().Index+1:] {
+		remainingCount := next.FirstNumber - 1 - number - count
+		if uint64(duration/epoch.BlockInterval()) < remainingCount {
+			break
+		}
+		count, duration, epoch = count+remainingCount, duration-time.Duration(remainingCount)*epoch.BlockInterval(), next
+	}
+	return count + uint64(duration/epoch.BlockInterval())
+}
 
 // computeExpiry returns the number that is blockCount blocks, or the default, after the latest. The caller holds the mutex.
 func (s *Sender) computeExpiry(blockCount uint64) uint64 {
 	latest := s.reader.estimateLatestNumber()
-	blockCount = cmp.Or(blockCount, max(uint64(defaultExpiry/s.client.chain.GetLatestEpoch().BlockInterval()), minExpiryBlocks))
+	if blockCount == 0 {
+		blockCount = max(s.client.countBlocks(latest, defaultExpiry), minExpiryBlocks)
+	}
 	return latest + min(blockCount, math.MaxUint64-latest)
 }
 
@@ -32,6 +56,5 @@ func (s *Sender) computeLastNumber(deadline time.Time) uint64 {
 		return math.MaxUint64
 	}
 	header := &s.client.GetLatestCertificate().Header
-	remainingMS := max(deadline.UnixMilli()-1-int64(header.TimestampMS), 0)
-	return header.Number + uint64(remainingMS)/uint64(s.client.chain.GetLatestEpoch().BlockIntervalMS)
+	return header.Number + s.client.countBlocks(header.Number, max(deadline.Sub(time.UnixMilli(int64(header.TimestampMS)+1)), 0))
 }

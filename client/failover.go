@@ -30,14 +30,15 @@ func isTransient(err error) bool {
 	return !ok || failure.StatusCode/100 != 4 || failure.StatusCode == http.StatusTooManyRequests || failure.StatusCode == http.StatusRequestTimeout
 }
 
-// hedgeRequests returns the first success of request. It starts the next endpoint after each failure, and when the
-// nth of the running requests has taken n times hedgeDelay. No call of request outlives it. The error joins the first few failures.
+// hedgeRequests returns the first success of request. It starts the next endpoint after each failure, and when the nth of
+// the running requests has taken n times hedgeDelay, but only for a probe while an answer is arriving. That time is also
+// exempt from timeout. No call of request outlives it. The error joins the first few failures.
 func hedgeRequests[T any](ctx context.Context, c *Client, endpoints []*Endpoint, hedgeDelay, timeout time.Duration,
 	request func(context.Context, *Endpoint) (T, error)) (zero T, _ error) {
-	type attempt struct {
-		value    T
-		endpoint *Endpoint
-		err      error
+	type result struct {
+		*attempt
+		value T
+		err   error
 	}
 	if len(endpoints) == 0 {
 		return zero, ErrNoEndpoint
@@ -46,32 +47,64 @@ func hedgeRequests[T any](ctx context.Context, c *Client, endpoints []*Endpoint,
 	defer requests.Wait()
 	hedgeContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	attempts := make(chan attempt, len(endpoints))
+	set := &attemptSet{waiting: slices.Clip(endpoints), startTime: time.Now(), probeTime: time.Now().Add(firstProbeDelay)}
+	results := make(chan result)
+	var hedgeTime time.Time
+	// latest is the attempt that is overdue at hedgeTime, or nil.
+	var latest *attempt
+	startAttempt := func() {
+		if latest = nil; len(set.waiting) == 0 {
+			return
+		}
+		requestContext, meter, cancel := withDownloadTimeout(hedgeContext, timeout)
+		started := &attempt{endpoint: set.waiting[0], meter: meter, cancel: cancel}
+		set.waiting, set.running, latest = set.waiting[1:], append(set.running, started), started
+		hedgeTime = time.Now().Add(hedgeDelay * time.Duration(len(set.running)))
+		requests.Go(func() {
+			value, err := request(requestContext, started.endpoint)
+			cancel()
+			select {
+			case results <- result{started, value, err}:
+			case <-hedgeContext.Done():
+			}
+		})
+	}
 	var errs []error
-	for startedCount := 0; len(errs) < len(endpoints); {
+	for len(errs) < len(endpoints) {
 		var hedge <-chan time.Time
-		if startedCount < len(endpoints) {
-			endpoint := endpoints[startedCount]
-			startedCount++
-			hedge = time.After(hedgeDelay * time.Duration(startedCount-len(errs)))
-			requests.Go(func() {
-				requestContext, cancel := context.WithTimeout(hedgeContext, timeout)
-				defer cancel()
-				value, err := request(requestContext, endpoint)
-				attempts <- attempt{value, endpoint, err}
-			})
+		if latest != nil || len(set.waiting) > 0 {
+			delay := max(time.Until(hedgeTime), time.Until(set.getProgressEnd()))
+			if delay <= 0 {
+				if slices.Contains(set.running, latest) {
+					c.endpoints.recordFailure(latest.endpoint)
+				}
+				startAttempt()
+				continue
+			}
+			hedge = time.After(delay)
 		}
 		select {
 		case <-hedge:
-			c.endpoints.recordFailure(endpoints[startedCount-1])
+		case <-time.After(time.Until(set.probeTime)):
+			if set.advanceProbe() {
+				startAttempt()
+			}
 		case <-ctx.Done():
-			return zero, errors.Join(append(errs[:min(len(errs), maxReportedErrors)], ctx.Err())...)
-		case finished := <-attempts:
+			return zero, errors.Join(append(errs[:min(len(errs), maxReportedErrors)], getContextError(ctx))...)
+		case finished := <-results:
+			index := slices.Index(set.running, finished.attempt)
 			if finished.err == nil {
+				for _, overtaken := range set.running[:max(index, 0)] {
+					if overtaken.meter.getProgress().size > 0 { // a silent one was overdue
+						c.endpoints.recordFailure(overtaken.endpoint)
+					}
+				}
 				return finished.value, nil
 			}
-			c.endpoints.recordFailure(finished.endpoint)
-			errs = append(errs, finished.err)
+			if index >= 0 { // a probe has cancelled any other
+				c.endpoints.recordFailure(finished.endpoint)
+				errs, set.running, hedgeTime, latest = append(errs, finished.err), slices.Delete(set.running, index, index+1), time.Time{}, nil
+			}
 		}
 	}
 	kind := errDenied

@@ -109,7 +109,7 @@ func (r *certificateReader) streamCertificates(ctx context.Context, rank int, ad
 // waitForNumber returns true once number is final, and false once ctx has ended. It polls when the streams are late.
 func (r *certificateReader) waitForNumber(ctx context.Context, number uint64, advances <-chan struct{}, onError func(error)) bool {
 	c := r.client
-	startTime, interval := time.Now(), c.chain.GetLatestEpoch().BlockInterval()
+	startTime, interval := time.Now(), c.getBlockInterval()
 	for ctx.Err() == nil && c.getLatestNumber() < number {
 		select {
 		case <-advances:

@@ -11,7 +11,10 @@ import (
 )
 
 const (
-	scanPageSize = 200
+	// A scan starts with pages of minScanPageSize, which take up to 15 s at 128 kbit/s, because a call that ends loses its last page.
+	// After a page within fastPageDuration it asks for scanPageSize.
+	minScanPageSize, scanPageSize = 50, 200
+	fastPageDuration              = 2 * time.Second
 	// searchWriteInterval is the least time between two writes of a search's progress alone.
 	searchWriteInterval = time.Second
 )
@@ -147,7 +150,7 @@ func (h *historyScanner) runScan(ctx context.Context, extendScan func(*historySc
 
 // hasReachedNonce reports whether endpoint proves a nonce of at least nonce. One that lags may not have a transfer yet.
 func (h *historyScanner) hasReachedNonce(ctx context.Context, endpoint *Endpoint, nonce uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, _, cancel := withDownloadTimeout(ctx, requestTimeout)
 	defer cancel()
 	account, err := h.sender.client.readAccount(ctx, endpoint, h.sender.address, 0)
 	return err == nil && account.Nonce >= nonce
@@ -157,7 +160,7 @@ func (h *historyScanner) hasReachedNonce(ctx context.Context, endpoint *Endpoint
 func (h *historyScanner) walkHistory(ctx context.Context, scan *historyScan, endpoints []*Endpoint) (hasUsedCursor bool, err error) {
 	s := h.sender
 	countReceipts := func(next *scanPosition) uint64 { return uint64(len(next.receipts)) }
-	for err == nil && scan.position.nonce > scan.firstNonce && (scan.position.last == nil || scan.position.last.Certificate.Header.Number >= scan.minNumber) {
+	for pageSize := minScanPageSize; err == nil && scan.position.nonce > scan.firstNonce && (scan.position.last == nil || scan.position.last.Certificate.Header.Number >= scan.minNumber); {
 		var next *scanPosition
 		if position, earlier := scan.position, scan.earlier; earlier != nil && earlier.Nonce <= position.nonce && position.nonce <= min(earlier.EndNonce, scan.lowestOpenNonce) {
 			next, scan.earlier = &scanPosition{nonce: earlier.Nonce, cursor: earlier.Cursor}, nil
@@ -166,9 +169,13 @@ func (h *historyScanner) walkHistory(ctx context.Context, scan *historyScan, end
 				endpoints = s.client.endpoints.listEndpoints(api.RoleProducer) // the order follows the failures
 			}
 			hasUsedCursor = hasUsedCursor || position.cursor != ""
+			startTime := time.Now()
 			next, err = requestVerified(ctx, s.client, endpoints, s.client.pageTimer, countReceipts, func(ctx context.Context, endpoint *Endpoint) (*scanPosition, error) {
-				return h.scanPage(ctx, endpoint, position, scan.firstNonce, scan.allowsStale)
+				return h.scanPage(ctx, endpoint, position, pageSize, scan.firstNonce, scan.allowsStale)
 			})
+			if time.Since(startTime) < fastPageDuration {
+				pageSize = scanPageSize
+			}
 		}
 		if next != nil {
 			if err := h.recordHistory(next, scan.endNonce); err != nil {
@@ -207,9 +214,9 @@ func (h *historyScanner) recordSearchProgress(scan *historyScan) {
 }
 
 // scanPage returns the next position, together with an error if the endpoint's history cannot reach firstNonce.
-func (h *historyScanner) scanPage(ctx context.Context, endpoint *Endpoint, position *scanPosition, firstNonce uint64, allowsStale bool) (*scanPosition, error) {
+func (h *historyScanner) scanPage(ctx context.Context, endpoint *Endpoint, position *scanPosition, pageSize int, firstNonce uint64, allowsStale bool) (*scanPosition, error) {
 	s := h.sender
-	page, err := s.client.readPaymentPage(ctx, endpoint, s.address, position.cursor, scanPageSize, allowsStale)
+	page, err := s.client.readPaymentPage(ctx, endpoint, s.address, position.cursor, pageSize, allowsStale)
 	if err != nil {
 		return nil, err
 	}

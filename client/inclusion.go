@@ -30,7 +30,7 @@ func (d *delivery) watchChain(ctx context.Context) {
 	c, startTime, unlisted := d.client, time.Now(), slices.Clone(d.transfers)
 	// The chain may have advanced since the client last saw it, by up to one block per interval.
 	knownNumber := c.getLatestNumber()
-	startNumber := knownNumber + uint64(c.verifier.getTimeSinceAdvance()/c.chain.GetLatestEpoch().BlockInterval())
+	startNumber := knownNumber + c.countBlocks(knownNumber, c.verifier.getTimeSinceAdvance())
 	var listTime time.Time
 	// waitContext ends the first wait or poll that overlaps the denial.
 	waitContext, endWait := context.WithCancel(ctx)
@@ -73,7 +73,7 @@ func (d *delivery) watchChain(ctx context.Context) {
 		polledNumber = c.getLatestNumber()
 		isBuiltLater := int64(c.GetLatestCertificate().Header.TimestampMS) > startTime.Add(submissionAllowance).UnixMilli()
 		if listTime.IsZero() && (latest > startNumber+c.chain.GetDepth() || latest > knownNumber && isBuiltLater) {
-			lateness := time.Since(startTime) - time.Duration(latest-startNumber+1)*c.chain.GetLatestEpoch().BlockInterval() - finalityAllowance
+			lateness := time.Since(startTime) - time.Duration(latest-startNumber+1)*c.getBlockInterval() - finalityAllowance
 			listTime = time.Now().Add(min(lateness, maxRecoveryDelay))
 			timing.Sleep(ctx, min(lateness, minRetryDelay))
 		}

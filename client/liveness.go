@@ -50,7 +50,7 @@ type clockOffset struct {
 }
 
 func (k *chainClock) isTimely(ageMS int64) bool {
-	return ageMS >= -(k.view.chain.GetLatestEpoch().BlockInterval()+time.Second).Milliseconds() && ageMS <= k.getHaltTimeout().Milliseconds()/2
+	return ageMS >= -(k.view.getBlockInterval()+time.Second).Milliseconds() && ageMS <= k.getHaltTimeout().Milliseconds()/2
 }
 
 // agreesWithClock reports whether a block timestamp is recent on the uncorrected local clock.
@@ -70,7 +70,7 @@ func (k *chainClock) isRecent(timestampMS uint64) bool {
 func (c *Client) waitForProgress(ctx context.Context) bool {
 	// Without this refresh, an endpoint could present a sequence of old blocks as progress.
 	_, _ = c.RefreshLatestCertificate(ctx)
-	number, polls := c.getLatestNumber(), backoff{c.chain.GetLatestEpoch().BlockInterval() / 2, c.clock.getHaltTimeout() / 10}
+	number, polls := c.getLatestNumber(), backoff{c.getBlockInterval() / 2, c.clock.getHaltTimeout() / 10}
 	for ctx.Err() == nil && c.alarm.Err() == nil && c.verifier.getTimeSinceAdvance() < c.clock.getHaltTimeout() {
 		polls.sleep(ctx, nil)
 		if latest, err := c.RefreshLatestCertificate(ctx); err == nil && latest.Header.Number > number {
@@ -93,12 +93,12 @@ func (k *chainClock) getInclusionDelay() time.Duration {
 
 // getReceiptDelay returns the time within which a healthy chain gives a receipt.
 func (k *chainClock) getReceiptDelay() time.Duration {
-	return max(k.view.chain.GetLatestEpoch().BlockInterval()+finalityAllowance, min(k.view.receiptTimer.GetDelay(), maxRetryDelay))
+	return max(k.view.getBlockInterval()+finalityAllowance, min(k.view.receiptTimer.GetDelay(), maxRetryDelay))
 }
 
 // getListTimeout returns how long one host may take for a list before the next is asked. The first keeps trying.
 func (k *chainClock) getListTimeout() time.Duration {
-	return time.Second + max(k.view.chain.GetLatestEpoch().BlockInterval(), time.Second)
+	return time.Second + max(k.view.getBlockInterval(), time.Second)
 }
 
 // getWaitTimeout returns how long one node may hold a request for a receipt while blocks become final.

@@ -108,6 +108,8 @@ type PaymentRequest struct {
 	start time.Time
 	// minNonce is the least nonce that BuildPayment gives the transfer.
 	minNonce uint64
+	// defaultLifetime, if set, replaces defaultExpiry.
+	defaultLifetime time.Duration
 }
 
 // buildTransfer returns the fields of the transfer that the request fixes, with its kind.

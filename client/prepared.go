@@ -4,12 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
-// defaultPreparedExpiryMS leaves time to carry a payment to its key and back.
-const defaultPreparedExpiryMS = 12 * 60 * 60 * 1000
+// defaultPreparedExpiry leaves time to carry a payment to its key and back.
+const defaultPreparedExpiry = 12 * time.Hour
 
 var (
 	// ErrOutdatedPayment reports a PreparedPayment that can no longer execute, and whose order is unpaid. Build it again.
@@ -92,9 +93,7 @@ func (c *Client) BuildPayment(ctx context.Context, publicKey protocol.PublicKey,
 	if after := options.After; after != nil && (after.ChainID != c.chain.ID || after.Transfer.Sender != publicKey || canonicalizeText(after.IdempotencyKey) == canonicalizeText(request.IdempotencyKey)) {
 		return nil, nil, fmt.Errorf("the earlier payment %q of %s is not another payment of this account and chain", after.IdempotencyKey, after.Transfer.Sender.Address())
 	}
-	if request.ExpiryBlocks == 0 {
-		request.ExpiryBlocks = defaultPreparedExpiryMS / uint64(c.chain.GetLatestEpoch().BlockIntervalMS)
-	}
+	request.defaultLifetime = defaultPreparedExpiry
 	if options.After != nil {
 		request.minNonce = options.After.Transfer.Nonce + 1
 	}

@@ -201,3 +201,8 @@ func (s *endpointSet) selectEndpoints(role api.Role, getRank func(index int) uin
 	}
 	return endpoints, role != anyRole && len(candidates) > maxAttemptCount && candidates[0].group > 0
 }
+
+// preferEndpoint returns first, followed by the others of endpoints.
+func preferEndpoint(first *Endpoint, endpoints []*Endpoint) []*Endpoint {
+	return append([]*Endpoint{first}, slices.DeleteFunc(slices.Clone(endpoints), func(other *Endpoint) bool { return other.base == first.base })...)
+}

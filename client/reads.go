@@ -32,7 +32,7 @@ func (c *Client) GetAccount(ctx context.Context, address protocol.Address) (*Acc
 		if err = c.CheckTimestamp(&account.Certificate.Header); err == nil || retryCount > c.chain.GetDepth() {
 			return account, err
 		}
-		if timing.Sleep(ctx, c.chain.GetLatestEpoch().BlockInterval()); ctx.Err() != nil {
+		if timing.Sleep(ctx, c.getBlockInterval()); ctx.Err() != nil {
 			return account, errors.Join(err, ctx.Err())
 		}
 	}

@@ -25,7 +25,7 @@ func mixEndpoints(first, second []*Endpoint) []*Endpoint {
 // RefreshLatestCertificate asks a few endpoints for a newer block and returns the latest verified one.
 // It fails only if none answers. Calls within a quarter of a block interval share their requests.
 func (c *Client) RefreshLatestCertificate(ctx context.Context) (*protocol.Certificate, error) {
-	err := c.certificates.refreshes.run(ctx, c.chain.GetLatestEpoch().BlockInterval()/4, c.certificates.requestNewerCertificate)
+	err := c.certificates.refreshes.run(ctx, c.getBlockInterval()/4, c.certificates.requestNewerCertificate)
 	if err := cmp.Or(c.recorder.saveProgress(), err); err != nil {
 		return nil, err
 	}
@@ -43,7 +43,7 @@ type certificateReader struct {
 func (r *certificateReader) requestNewerCertificate(ctx context.Context) error {
 	c := r.client
 	endpoints := mixEndpoints(c.endpoints.sampleEndpoints(api.RoleProducer), c.endpoints.sampleEndpoints(api.RoleChecker))
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, _, cancel := withDownloadTimeout(ctx, requestTimeout)
 	defer cancel()
 	errs := make([]error, len(endpoints))
 	var requests sync.WaitGroup
@@ -78,7 +78,7 @@ func (r *certificateReader) verifyLatestCertificate(ctx context.Context, endpoin
 func (r *certificateReader) pollLatestCertificate(ctx context.Context, isHostPreferred bool) error {
 	c := r.client
 	return r.polls.run(ctx, minRetryDelay/2, func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout/4)
+		ctx, _, cancel := withDownloadTimeout(ctx, requestTimeout/4)
 		defer cancel()
 		first, second := c.endpoints.listEndpoints(api.RoleProducer), c.endpoints.sampleEndpoints(api.RoleChecker)
 		if isHostPreferred {

@@ -51,7 +51,7 @@ type reservationSet struct {
 
 // getReservationBlocks returns the lifetime of a reservation.
 func (r *reservationSet) getReservationBlocks() uint64 {
-	return max(uint64(defaultExpiry/r.sender.client.chain.GetLatestEpoch().BlockInterval()), 2*minExpiryBlocks)
+	return max(r.sender.client.countBlocks(r.sender.client.getLatestNumber(), defaultExpiry), 2*minExpiryBlocks)
 }
 
 // signReservation reserves the next nonces, one for each of references. The caller holds the mutex, and no payment is open.

@@ -43,6 +43,7 @@ func (s *Sender) startPayment(ctx context.Context, request PaymentRequest) (*tra
 // startPayments removes 1 to maxCallChunk requests from the front of call, signs those that are new, and returns their
 // payments. After an error it has signed none. The idempotency keys must be distinct.
 func (s *Sender) startPayments(ctx context.Context, call *signingCall) ([]*tracker, error) {
+	s.refreshMinFee(ctx, call.getChunk)
 	s.mutex.Lock()
 	trackers, unsigned, err := s.findPayments(call.getChunk())
 	if len(unsigned) == 0 {
@@ -106,6 +107,9 @@ func (s *Sender) waitUntilSigned(ctx context.Context, call *signingCall, prepare
 		case errors.Is(err, ErrIncompleteHistory) && scanError == nil:
 			// Even a scan that fails may find the payments.
 			scanError, err = s.history.scanHistory(ctx, true), nil
+			if scanError == nil {
+				err = s.reader.renewProof(ctx)
+			}
 		case scanError != nil && errors.Is(err, ErrIncompleteHistory) && ctx.Err() != nil:
 			err = newUnfinishedSearchError(ctx)
 		case err != nil:
@@ -153,6 +157,9 @@ func (s *Sender) findPayments(requests []PaymentRequest) (trackers []*tracker, u
 }
 
 func (s *Sender) getFee(request *PaymentRequest) uint64 {
+	if request.IsFeeExact {
+		return request.Fee
+	}
 	return max(request.Fee, s.client.getMinFee())
 }
 
@@ -171,16 +178,35 @@ func (s *Sender) checkRequest(request *PaymentRequest) error {
 	case !isBinary(request.IdempotencyKey) && strings.Contains(canonicalizeText(request.IdempotencyKey), norm.GraphemeJoiner):
 		// Package norm inserts that character and JavaScript does not, so the two clients would derive different references.
 		return errors.New("the idempotency key has over 30 consecutive combining marks")
-	case request.IsFeeExact && request.Fee < s.client.getMinFee():
-		return fmt.Errorf("%w: the fee %s is below the chain's min_fee of %s", protocol.ErrInvalid, s.client.formatAmount(request.Fee), s.client.formatAmount(s.client.getMinFee()))
 	case len(request.Memo) > protocol.MaxMemoTextSize:
 		return fmt.Errorf("%w: memo has %d bytes, maximum is %d", protocol.ErrInvalid, len(request.Memo), protocol.MaxMemoTextSize)
 	}
-	err := s.client.chain.GetLatestEpoch().CheckTransferFields(&protocol.Transfer{Amount: request.Amount, Fee: s.getFee(request)})
-	if err == nil && s.hasHighFee(request) && request.Fee >= request.Amount {
-		return fmt.Errorf("%w: %s is at least the amount %s, and min_fee is %s", ErrHighFee, s.client.formatAmount(request.Fee), s.client.formatAmount(request.Amount), s.client.formatAmount(s.client.getMinFee()))
+	return cmp.Or(s.checkNamedFee(request), s.client.getNextEpoch().CheckTransferFields(&protocol.Transfer{Amount: request.Amount, Fee: s.getFee(request)}))
+}
+
+// checkNamedFee compares the fee of request with the min_fee of the latest verified block's child.
+func (s *Sender) checkNamedFee(request *PaymentRequest) error {
+	format := s.client.formatAmount
+	if minFee := s.client.getNextEpoch().MinFee; request.IsFeeExact && request.Fee < minFee {
+		return fmt.Errorf("%w: the fee %s is below the chain's min_fee of %s", protocol.ErrInvalid, format(request.Fee), format(minFee))
 	}
-	return err
+	if s.hasHighFee(request) && request.Fee >= request.Amount && request.Amount > 0 {
+		return fmt.Errorf("%w: %s is at least the amount %s, and min_fee is %s", ErrHighFee, format(request.Fee), format(request.Amount), format(s.client.getMinFee()))
+	}
+	return nil
+}
+
+// refreshMinFee reads the latest block if the known min_fee refuses a new one of getRequests(), since a later epoch may accept it.
+func (s *Sender) refreshMinFee(ctx context.Context, getRequests func() []PaymentRequest) {
+	s.mutex.Lock()
+	isRefused := slices.ContainsFunc(getRequests(), func(request PaymentRequest) bool {
+		return s.checkNamedFee(&request) != nil && s.payments.isUnsigned(&request)
+	})
+	s.mutex.Unlock()
+	if isRefused {
+		_, _ = s.client.RefreshLatestCertificate(ctx) // without an answer, the known min_fee decides
+		s.client.fetchAnnouncedEpoch(ctx)
+	}
 }
 
 // hasHighFee reports whether the request's fee needs a larger amount and a current balance, because a failed transfer burns it.
@@ -271,7 +297,8 @@ func (s *Sender) signChunk(call *signingCall, trackers []*tracker, count int, de
 // The caller holds the mutex, and tracks the payment before releasing it.
 func (s *Sender) signRequest(request *PaymentRequest, maxExpiry uint64) *Payment {
 	transfer := s.buildTransfer(request)
-	transfer.Nonce, transfer.Expiry = s.findFreeNonce(), min(s.computeExpiry(request.ExpiryBlocks), s.computeLastNumber(request.Deadline), maxExpiry)
+	blockCount := cmp.Or(request.ExpiryBlocks, s.client.countBlocks(s.client.getLatestNumber(), request.defaultLifetime))
+	transfer.Nonce, transfer.Expiry = s.findFreeNonce(), min(s.computeExpiry(blockCount), s.computeLastNumber(request.Deadline), maxExpiry)
 	transfer.Memo = protocol.JoinMemo(request.Memo, s.payments.deriveReference(request.IdempotencyKey))
 	if request.prepared != nil {
 		transfer = *request.prepared

@@ -164,7 +164,7 @@ func (c *Client) GetStatement(ctx context.Context, address protocol.Address, opt
 	if account == nil || options.isOpenAfter(account.GetCheckpoint()) {
 		account, haltError = c.GetAccount(ctx, address)
 	}
-	polls, deadline := backoff{c.chain.GetLatestEpoch().BlockInterval() / 2, c.clock.getHaltTimeout() / 10}, time.Now().Add(c.clock.getHaltTimeout())
+	polls, deadline := backoff{c.getBlockInterval() / 2, c.clock.getHaltTimeout() / 10}, time.Now().Add(c.clock.getHaltTimeout())
 	for haltError == nil && options.isOpenAfter(account.GetCheckpoint()) && !options.ToTime.IsZero() && options.ToTime.Before(time.Now()) && time.Now().Before(deadline) {
 		polls.sleep(ctx, nil)
 		account, haltError = c.GetAccount(ctx, address)

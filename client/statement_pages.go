@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -32,11 +33,17 @@ type statementReader struct {
 	parts  []backlogPart
 	// partSize is the least count of receipts in a part, or 0 to hold all.
 	partSize int
+	// headTimestampMS is the timestamp of the account's block, plus the time for which the first page was arriving.
+	headTimestampMS uint64
+	// source served the latest page, if that is not the first. hasOtherSource is set once it was not endpoint.
+	source         *Endpoint
+	hasOtherSource bool
 }
 
 // openStatement reads the first page, which has the account.
 func (c *Client) openStatement(ctx context.Context, endpoint *Endpoint, start Checkpoint, waitTimeout time.Duration) (*statementReader, error) {
-	list, err := endpoint.ListAccountTransactionsAfter(ctx, start.Address, start.Number, "", statementPageSize, waitTimeout)
+	getArrivalTime := sync.OnceValue(time.Now)
+	list, err := endpoint.ListAccountTransactionsAfter(withDownloadObserver(ctx, func(int) { getArrivalTime() }), start.Address, start.Number, "", statementPageSize, waitTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -55,18 +62,24 @@ func (c *Client) openStatement(ctx context.Context, endpoint *Endpoint, start Ch
 	if err != nil {
 		return nil, endpoint.wrapError(err)
 	}
-	return &statementReader{PaymentPage: page, client: c, endpoint: endpoint, start: start, account: account, end: account.GetCheckpoint()}, nil
+	headTimestampMS := account.Certificate.Header.TimestampMS + uint64(time.Since(getArrivalTime()).Milliseconds())
+	return &statementReader{PaymentPage: page, client: c, endpoint: endpoint, start: start, account: account, end: account.GetCheckpoint(), headTimestampMS: headTimestampMS}, nil
 }
 
-// requestLaterPage repeats a request that fails for a passing reason, such as a rate limit, for up to requestTimeout.
-// A failure would discard the earlier pages, whose cursor only this endpoint can continue.
-func requestLaterPage(ctx context.Context, reader *statementReader, cursor string) (*api.TransactionList, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+// requestLaterPage returns the page after the reader's from endpoint. It repeats a request that fails for a passing reason,
+// such as a rate limit, because a failure would discard the earlier pages.
+func (r *statementReader) requestLaterPage(ctx context.Context, endpoint *Endpoint) (*PaymentPage, error) {
 	for retries := (backoff{minRetryDelay / 4, maxRetryDelay}); ; {
-		list, err := reader.endpoint.ListAccountTransactionsAfter(ctx, reader.start.Address, reader.start.Number, cursor, statementPageSize, 0)
+		list, err := endpoint.ListAccountTransactionsAfter(ctx, r.start.Address, r.start.Number, r.NextCursor, statementPageSize, 0)
+		if err == nil {
+			next, err := verifyPaymentPage(r.client.verifier.ForEndpoint(ctx, endpoint), list, r.start.Address, statementPageSize)
+			if err == nil {
+				err = checkPaymentPage(r.start.Address, slices.Concat(r.Receipts[max(len(r.Receipts)-1, 0):], next.Receipts))
+			}
+			return next, endpoint.wrapError(err)
+		}
 		if _, isRefused := errors.AsType[*ResponseError](err); !isRefused || !isTransient(err) {
-			return list, err
+			return nil, err
 		}
 		if retries.sleep(ctx, err); ctx.Err() != nil {
 			return nil, err
@@ -75,21 +88,22 @@ func requestLaterPage(ctx context.Context, reader *statementReader, cursor strin
 }
 
 // readLaterPages appends the other pages, or all if the reader has no account. Each page but the last must be full, and positions must fall,
-// so the account's true history bounds the requests and the memory.
-func (r *statementReader) readLaterPages(ctx context.Context) error {
+// so the account's true history bounds the requests and the memory. Any of alternatives may replace an endpoint that is slow.
+func (r *statementReader) readLaterPages(ctx context.Context, alternatives []*Endpoint) error {
+	type result struct {
+		*PaymentPage
+		source *Endpoint
+	}
 	for isFull := len(r.Receipts) == statementPageSize || r.account == nil; r.NextCursor != "" && isFull; {
-		cursor := r.NextCursor
-		list, err := requestLaterPage(ctx, r, cursor)
+		cursor, source := r.NextCursor, cmp.Or(r.source, r.endpoint)
+		next, err := hedgeRequests(ctx, r.client, preferEndpoint(source, alternatives), r.client.pageTimer.GetDelay(), requestTimeout, func(ctx context.Context, endpoint *Endpoint) (result, error) {
+			page, err := r.requestLaterPage(ctx, endpoint)
+			return result{page, endpoint}, err
+		})
 		if err != nil {
 			return err
 		}
-		next, err := verifyPaymentPage(r.client.verifier.ForEndpoint(ctx, r.endpoint), list, r.start.Address, statementPageSize)
-		if err == nil {
-			err = checkPaymentPage(r.start.Address, slices.Concat(r.Receipts[max(len(r.Receipts)-1, 0):], next.Receipts))
-		}
-		if err != nil {
-			return r.endpoint.wrapError(err)
-		}
+		r.source, r.hasOtherSource = next.source, r.hasOtherSource || next.source.base != r.endpoint.base
 		r.Receipts, r.NextCursor, r.FirstNumber = append(r.Receipts, next.Receipts...), next.NextCursor, next.FirstNumber
 		r.dropNewerBlocks(cursor, len(next.Receipts))
 		isFull = len(next.Receipts) == statementPageSize
@@ -126,7 +140,18 @@ func (r *statementReader) replayHistory() (*Statement, error) {
 // readStatement reads the later pages, and returns the oldest part of a history with more than partSize transfers.
 func (r *statementReader) readStatement(ctx context.Context, partSize int) (*Statement, error) {
 	r.partSize = partSize
-	if err := r.readLaterPages(ctx); err != nil {
+	mixed, page := *r, *r.PaymentPage
+	mixed.PaymentPage, page.Receipts = &page, slices.Clone(r.Receipts)
+	statement, err := mixed.readRemainder(ctx, r.client.endpoints.listEndpoints(api.RoleProducer))
+	// Another endpoint may lag, lack old blocks or lie, which must not count against this one.
+	if mixed.hasOtherSource && (err != nil || !statement.IsComplete || statement.FirstServedNumber > 0) {
+		return r.readRemainder(ctx, nil)
+	}
+	return statement, err
+}
+
+func (r *statementReader) readRemainder(ctx context.Context, alternatives []*Endpoint) (*Statement, error) {
+	if err := r.readLaterPages(ctx, alternatives); err != nil {
 		return nil, err
 	}
 	return r.replayHistory()
@@ -140,7 +165,7 @@ func (c *Client) readHistories(ctx context.Context, endpoints []*Endpoint, start
 		reader, err := c.openStatement(ctx, endpoint, start, 0)
 		if err == nil && getNumber(reader) < minimumNumber {
 			return nil, endpoint.wrapError(ErrOlderBlock)
-		} else if err == nil && !c.clock.agreesWithClock(reader.account.Certificate.Header.TimestampMS) {
+		} else if err == nil && !c.clock.agreesWithClock(reader.headTimestampMS) {
 			err = ErrHalted
 		}
 		return reader, err

@@ -42,12 +42,12 @@ func (c *Client) submitTransfers(ctx context.Context, producer *Endpoint, transf
 		size += base64.StdEncoding.EncodedLen(len(encoded[index]))
 	}
 	waitTimeout := c.clock.getWaitTimeout()
-	query := fmt.Sprintf("%s&max_blocks=%d", formatWaitQuery(max(waitTimeout, stallWaitTimeout)), waitTimeout/c.chain.GetLatestEpoch().BlockInterval()+1)
+	query := fmt.Sprintf("%s&max_blocks=%d", formatWaitQuery(max(waitTimeout, stallWaitTimeout)), waitTimeout/c.getBlockInterval()+1)
 	if waitsForStall {
 		query += "&stall=wait"
 	}
 	parentCtx := ctx
-	ctx, cancel := context.WithTimeout(ctx, max(waitTimeout, stallWaitTimeout)+requestTimeout+api.ComputeUploadTimeout(size))
+	ctx, _, cancel := withDownloadTimeout(ctx, max(waitTimeout, stallWaitTimeout)+requestTimeout+api.ComputeUploadTimeout(size))
 	defer cancel()
 	r := &submissionRequest{client: c, producer: producer, pending: transfers, ended: make(chan struct{})}
 	if len(transfers) > 1 {

@@ -32,7 +32,7 @@ func (s *Sender) buildTransfer(request *PaymentRequest) protocol.Transfer {
 func (s *Sender) checkKinds(requests []*PaymentRequest) error {
 	for _, request := range requests {
 		transfer := s.buildTransfer(request)
-		if err := checkExecutable(s.client.chain.GetLatestEpoch(), &transfer); err != nil {
+		if err := checkExecutable(s.client.getNextEpoch(), &transfer); err != nil {
 			return fmt.Errorf("payment %q: %w", request.IdempotencyKey, err)
 		}
 	}

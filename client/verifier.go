@@ -45,6 +45,8 @@ type verifierState struct {
 	chain         *protocol.Chain
 	epochs        *epochSet
 	onCertificate func(*protocol.Certificate)
+	// searchEpoch is nil unless a Client owns the verifier.
+	searchEpoch   func(context.Context, protocol.Hash, *Endpoint) error
 	verifications *lru.Cache[verificationKey, func() (*protocol.Certificate, error)]
 
 	mutex    sync.Mutex
@@ -80,6 +82,9 @@ func newVerifier(epochs *epochSet, onCertificate func(*protocol.Certificate)) *V
 // that the chain lacks, it fetches that endpoint's epoch proofs within ctx. Any other verifier fails with protocol.ErrUnknownEpoch.
 func (v *Verifier) ForEndpoint(ctx context.Context, endpoint *Endpoint) *Verifier {
 	return &Verifier{verifierState: v.verifierState, fetchEpochs: func(header *protocol.Header) error {
+		if v.searchEpoch != nil {
+			return v.searchEpoch(ctx, header.RegistryHash, endpoint)
+		}
 		return v.epochs.fetchEpochs(ctx, endpoint, func() bool { return !v.epochs.isUnknown(header) })
 	}}
 }

@@ -162,7 +162,7 @@ func (w *accountWatch) pollStatement(ctx context.Context, endpoint *Endpoint, st
 	if err != nil {
 		return nil, err
 	}
-	isRecent := c.clock.isRecent(reader.account.Certificate.Header.TimestampMS) // The later pages may take any time.
+	isRecent := c.clock.isRecent(reader.headTimestampMS) // The later pages may take any time.
 	statement, err := reader.readStatement(ctx, options.UpdateSize)
 	if err == nil && (!statement.IsComplete || statement.FirstServedNumber > 0 || !isRecent || len(reader.Receipts) == 0 && time.Since(startTime) < timeout/2) {
 		err = errors.New("the answer is unproved, old or early")

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -40,7 +41,7 @@ func (r *statementReader) dropNewerBlocks(cursor string, pageSize int) {
 	}
 	header := &r.Receipts[index].Certificate.Header
 	state.Number, state.TimestampMS = header.Number, header.TimestampMS
-	r.parts = append(r.parts, backlogPart{r.endpoint, r.cursor, r.end})
+	r.parts = append(r.parts, backlogPart{cmp.Or(r.source, r.endpoint), r.cursor, r.end})
 	r.Receipts, r.cursor, r.end = slices.Clone(r.Receipts[index:]), cursor, state
 }
 
@@ -92,7 +93,7 @@ func (c *Checkpoint) undoTransfer(proof *protocol.TransactionProof) (isExact boo
 // readBacklogPart returns the transfers from start to the end of part.
 func (w *accountWatch) readBacklogPart(ctx context.Context, start Checkpoint, part backlogPart) (*Statement, error) {
 	reader := &statementReader{PaymentPage: &PaymentPage{NextCursor: part.cursor}, client: w.client, endpoint: part.endpoint, start: start, end: part.end}
-	if err := reader.readLaterPages(ctx); err != nil {
+	if err := reader.readLaterPages(ctx, nil); err != nil {
 		return nil, err
 	}
 	reader.Receipts = slices.DeleteFunc(reader.Receipts, func(receipt *Receipt) bool { return receipt.Certificate.Header.Number > part.end.Number })

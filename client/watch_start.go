@@ -105,7 +105,7 @@ func (w *accountWatch) rewindToCall(ctx context.Context, latest *Account, callTi
 	state, header := latest.GetCheckpoint(), &latest.Certificate.Header
 	isClockAhead := !latest.isStale && c.CheckTimestamp(header) != nil
 	// Without the local clock, the later blocks must span delay: by their timestamps, and by their count at half of the interval.
-	endTimestampMS, maxBlockCount := state.TimestampMS, uint64(2*delay/c.chain.GetLatestEpoch().BlockInterval())+1
+	endTimestampMS, maxBlockCount := state.TimestampMS, uint64(2*delay/c.getBlockInterval())+1
 	precedesCall := func(header *protocol.Header) bool {
 		return header.Number == 0 || !isClockAhead && int64(header.TimestampMS) < callTime.UnixMilli() ||
 			header.Number+maxBlockCount <= latest.GetCompleteNumber() && header.TimestampMS+uint64(delay.Milliseconds()) < endTimestampMS
