@@ -11,7 +11,7 @@ import (
 // endpoint for a short time. Each probe starts at twice the age at which the last one ended, so that probes take a bounded
 // share of a slow link, and in the end outlast any endpoint that sends junk.
 const (
-	firstProbeDelay  = time.Second
+	firstProbeDelay  = 2 * time.Second
 	minProbeDuration = 500 * time.Millisecond
 	// probeDivisor divides the age of a call into the duration of its probe.
 	probeDivisor = 4

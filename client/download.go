@@ -18,18 +18,21 @@ const (
 
 type downloadObserverKey struct{}
 
-// withDownloadObserver returns a context whose requests pass the size of each part of a successful answer to observe,
-// and to the observers of ctx.
-func withDownloadObserver(ctx context.Context, observe func(size int)) context.Context {
-	return context.WithValue(ctx, downloadObserverKey{}, func(size int) {
-		observe(size)
-		reportDownload(ctx, size)
-	})
+// downloadObserver receives the size of each part of a large answer. isShared is set for the epochs that a request waits for.
+// Small answers are not reported, so that no endpoint can prolong a read of an account or a receipt with its own answer.
+type downloadObserver func(size int, isShared bool)
+
+// withDownloadObserver returns a context whose requests report to observe, and to the observers of ctx.
+func withDownloadObserver(ctx context.Context, observe downloadObserver) context.Context {
+	return context.WithValue(ctx, downloadObserverKey{}, downloadObserver(func(size int, isShared bool) {
+		observe(size, isShared)
+		reportDownload(ctx, size, isShared)
+	}))
 }
 
-func reportDownload(ctx context.Context, size int) {
-	if observe, exists := ctx.Value(downloadObserverKey{}).(func(int)); exists && size > 0 {
-		observe(size)
+func reportDownload(ctx context.Context, size int, isShared bool) {
+	if observe, exists := ctx.Value(downloadObserverKey{}).(downloadObserver); exists && size > 0 {
+		observe(size, isShared)
 	}
 }
 
@@ -41,7 +44,7 @@ type observedBody struct {
 
 func (b observedBody) Read(buffer []byte) (int, error) {
 	size, err := b.ReadCloser.Read(buffer)
-	reportDownload(b.ctx, size)
+	reportDownload(b.ctx, size, false)
 	return size, err
 }
 
@@ -57,20 +60,27 @@ type downloadProgress struct {
 type downloadMeter struct {
 	mutex    sync.Mutex
 	progress downloadProgress
+	// hasOwnBytes is set once a byte was not shared.
+	hasOwnBytes bool
 }
 
-func (m *downloadMeter) addBytes(size int) {
+func (m *downloadMeter) addBytes(size int, isShared bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now, p := time.Now(), &m.progress
+	m.hasOwnBytes = m.hasOwnBytes || !isShared
 	remaining := max(p.endTime.Sub(now), 0)
 	extended := min(remaining+time.Duration(size)*timePerByte, maxDownloadPause)
 	p.size, p.endTime, p.duration = p.size+size, now.Add(extended), p.duration+extended-remaining
 }
 
+// getProgress has only the duration while all bytes are shared, since a second request then costs little.
 func (m *downloadMeter) getProgress() downloadProgress {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if !m.hasOwnBytes {
+		return downloadProgress{duration: m.progress.duration}
+	}
 	return m.progress
 }
 

@@ -217,7 +217,9 @@ func (e *Endpoint) requestBytes(ctx context.Context, path string, requestBody an
 		return nil, err
 	}
 	defer response.Body.Close()
-	response.Body = observedBody{response.Body, ctx}
+	if sizeLimit > maxItemSize {
+		response.Body = observedBody{response.Body, ctx}
+	}
 	body, err := readBody(response, sizeLimit)
 	if err != nil {
 		return nil, fmt.Errorf("%s %s: %w", method, redactURL(*request.URL), err)

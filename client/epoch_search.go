@@ -76,12 +76,12 @@ func (s *epochSearches) startSearch(run func(context.Context) error) *epochSearc
 	search := &epochSearch{ended: make(chan struct{}), cancel: cancel, waiters: map[*context.Context]bool{}}
 	go func() {
 		defer close(search.ended)
-		search.err = run(withDownloadObserver(ctx, func(size int) {
+		search.err = run(withDownloadObserver(ctx, func(size int, _ bool) {
 			s.mutex.Lock()
 			waiters := slices.Collect(maps.Keys(search.waiters))
 			s.mutex.Unlock()
 			for _, waiter := range waiters {
-				reportDownload(*waiter, size)
+				reportDownload(*waiter, size, true)
 			}
 		}))
 	}()

@@ -31,7 +31,7 @@ func isTransient(err error) bool {
 }
 
 // hedgeRequests returns the first success of request. It starts the next endpoint after each failure, and when the nth of
-// the running requests has taken n times hedgeDelay, but only for a probe while an answer is arriving. That time is also
+// the running requests has taken n times hedgeDelay, but only for a probe while a large answer is arriving. That time is also
 // exempt from timeout. No call of request outlives it. The error joins the first few failures.
 func hedgeRequests[T any](ctx context.Context, c *Client, endpoints []*Endpoint, hedgeDelay, timeout time.Duration,
 	request func(context.Context, *Endpoint) (T, error)) (zero T, _ error) {

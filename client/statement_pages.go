@@ -43,7 +43,7 @@ type statementReader struct {
 // openStatement reads the first page, which has the account.
 func (c *Client) openStatement(ctx context.Context, endpoint *Endpoint, start Checkpoint, waitTimeout time.Duration) (*statementReader, error) {
 	getArrivalTime := sync.OnceValue(time.Now)
-	list, err := endpoint.ListAccountTransactionsAfter(withDownloadObserver(ctx, func(int) { getArrivalTime() }), start.Address, start.Number, "", statementPageSize, waitTimeout)
+	list, err := endpoint.ListAccountTransactionsAfter(withDownloadObserver(ctx, func(int, bool) { getArrivalTime() }), start.Address, start.Number, "", statementPageSize, waitTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -12,16 +12,17 @@
 
 **Fix**, with the same rules in both request layers:
 
-- Each byte of a successful answer counts as progress for 0.25 ms, up to 4 s ahead. That time is exempt from timeouts, and no hedge starts in it.
-- A probe tells a slow link from a slow endpoint. After 1 s, 3 s, 7.5 s and so on, the next endpoint is asked for a quarter of that age, and at least 0.5 s. Whichever download is behind and would stay behind is then cancelled.
+- Each byte of a page, a block or a genesis counts as progress for 0.25 ms, up to 4 s ahead. That time is exempt from timeouts, and no hedge starts in it.
+- A probe tells a slow link from a slow endpoint. After 2 s, 5 s, 12.5 s and so on, the next endpoint is asked for a quarter of that age, and at least 0.5 s. Whichever download is behind and would stay behind is then cancelled.
 - Concurrent calls share one download of epochs, in pages of 8 that fail over singly. A short page keeps its epochs and moves on to the next endpoint.
 - Go's search starts with pages of 50. The later pages of a Go statement may come from another endpoint, and if the result then fails, the first endpoint is read again alone.
 - TypeScript shortens its pages after a slow one, since React Native shows no arriving bytes.
 - A wallet reads its account again after a long search or catch-up.
 
 **Rejected.** A least rate alone, as TypeScript had, keeps any endpoint that sends just above it, and fails downloads that share the link. Counting all of a client's bytes as progress would disable the timeouts of a busy one.
-The long poll of a Go watch keeps its fixed timeout, because no probe would replace its endpoint.
+The first version also counted small answers. Producers that all sent junk would then have kept a wallet from the hosts for minutes, so those are hedged as before, also while they wait for epochs.
+The long poll of a watch keeps its fixed timeout, because no probe would replace its endpoint.
 
-**Cost.** Probes take up to a fifth of a slow link. Producers that send junk slowly delay a poll of the latest block by up to 3 s more, until a probe reaches a host. If every endpoint does that, only the size limit or the caller ends the read.
+**Cost.** Probes take up to a fifth of a slow link. If every endpoint sends junk for a page at over 32 kbit/s, only the size limit or the caller ends the read.
 
 **Tests.** `client/slow_link_test.go` and `sdk/typescript/test/slow-link.test.ts`: 30 epochs and 500 payments at 128 kbit/s within twice their bytes' time, and past an endpoint at 16 or 160 kbit/s.
