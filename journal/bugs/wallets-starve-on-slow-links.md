@@ -17,6 +17,7 @@
 - Concurrent calls share one download of epochs, in pages of 8 that fail over singly. A short page keeps its epochs and moves on to the next endpoint.
 - Go's search starts with pages of 50. The later pages of a Go statement may come from another endpoint, and if the result then fails, the first endpoint is read again alone.
 - TypeScript shortens its pages after a slow one, since React Native shows no arriving bytes.
+- A phone's interrupted search continues at its furthest cursor with any endpoint. Two endpoints that took turns used to read each page once each.
 - A wallet reads its account again after a long search or catch-up.
 
 **Rejected.** A least rate alone, as TypeScript had, keeps any endpoint that sends just above it, and fails downloads that share the link. Counting all of a client's bytes as progress would disable the timeouts of a busy one.

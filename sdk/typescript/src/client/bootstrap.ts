@@ -41,7 +41,7 @@ async function downloadChain(options: BootstrapOptions): Promise<OpenedGenesis> 
   const checkpoint = await readCheckpoint(options);
   // The pin does not cover the predecessor certificate, so a failed succession check may be one endpoint's lie.
   const download = await requestWithFailover(pools, async (endpoint, requestOptions) => {
-    const bytes = await endpoint.requestBytes('/v1/genesis', { ...requestOptions, extraTimeoutMs: GENESIS_TIMEOUT_MS, maxDownloadMs: GENESIS_TIMEOUT_MS, maxSize: maxGenesisSize });
+    const bytes = await endpoint.requestBytes('/v1/genesis', { ...requestOptions, extraTimeoutMs: GENESIS_TIMEOUT_MS, maxSize: maxGenesisSize });
     const genesis = cache.openGenesis(genesisHash, bytes);
     try {
       if (checkpoint) await lineage.verifyDescent(genesis.chain, checkpoint.latest.header);

@@ -5,7 +5,9 @@ import type { Chain } from '../protocol/chain.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
 import type { Header } from '../protocol/structures.ts';
 import { readAccount, readLatestBlock, verifyCertificateAnswer } from './answers.ts';
+import { PageSizer } from './download.ts';
 import { requestWithFailover, type EndpointPool, type EndpointRequest, type FailoverOptions } from './failover.ts';
+import { MAX_HISTORY_PAGE_LENGTH, MIN_HISTORY_PAGE_LENGTH } from './history.ts';
 import type { Lineage } from './lineage.ts';
 import { Liveness } from './liveness.ts';
 import type { KeyValueStorage } from './storage.ts';
@@ -30,6 +32,7 @@ export class ChainReader {
   readonly answerTimer: HedgeTimer;
   readonly receiptTimer: HedgeTimer;
   readonly historyTimer = new HedgeTimer(1000, 300, 2);
+  readonly historySizer = new PageSizer(MIN_HISTORY_PAGE_LENGTH, MAX_HISTORY_PAGE_LENGTH);
   readonly lineage: Lineage;
 
   protected constructor(verifier: Verifier, lineage: Lineage, producers: EndpointPool, checkers: EndpointPool, options: { storage: KeyValueStorage; storagePrefix: string; haltTimeoutMs?: number }) {
@@ -40,9 +43,9 @@ export class ChainReader {
     this.storagePrefix = options.storagePrefix;
     this.liveness = new Liveness(() => this.chain.parameters, options.haltTimeoutMs);
     this.lineage = lineage;
-    const { blockIntervalMs } = this.chain.parameters;
-    this.answerTimer = new HedgeTimer(300, Math.min(Math.max(blockIntervalMs / 8, 50), 300));
-    this.receiptTimer = new HedgeTimer(1.5 * blockIntervalMs + 300, 1.5 * blockIntervalMs);
+    const getIntervalMs = () => this.chain.parameters.blockIntervalMs;
+    this.answerTimer = new HedgeTimer(300, () => Math.min(Math.max(getIntervalMs() / 8, 50), 300));
+    this.receiptTimer = new HedgeTimer(1.5 * getIntervalMs() + 300, () => 1.5 * getIntervalMs());
   }
 
   /** The genesis and the epochs proved so far. Each new epoch replaces the value. */

@@ -2,14 +2,13 @@
 import { concatBytes, decodeBase64, decodeText } from '../bytes.ts';
 import { BucketchainError, describeError, hasErrorCode, requireCondition } from '../errors.ts';
 import { decode, type Codec } from '../protocol/codec.ts';
+import { DownloadMeter } from './download.ts';
 import { parseEndpointUrl } from './endpoint-url.ts';
 import { createDeadline, sleepExtensibly, waitForAbort } from './timers.ts';
 
 /** The response limit of one receipt, account or list, in bytes. */
 const DEFAULT_MAX_SIZE = 1 << 20;
 const MAX_RETRY_AFTER_MS = 10_000;
-/** The slowest download that keeps its time, which is 128 kbit/s. */
-const MIN_BYTES_PER_MS = 16;
 
 /** A request that gave no usable answer. `serverCode` and `retryAfterMs` are the server's claims. */
 export class EndpointError extends BucketchainError {
@@ -67,7 +66,7 @@ async function readBody(response: Response, maxSize: number, signal: AbortSignal
   let size = 0;
   const addChunk = (chunk: Uint8Array) => {
     if ((size += chunk.length) > maxSize) throw new Error(`the response exceeds ${maxSize} bytes`);
-    onChunk(size);
+    onChunk(chunk.length);
     chunks.push(chunk);
     // Merging bounds the chunk count, which a server could otherwise drive to the byte count.
     if (chunks.length === 4096) chunks.push(concatBytes(...chunks.splice(0)));
@@ -88,10 +87,13 @@ export interface RequestOptions {
   /** Added to the endpoint's timeout, for a long poll or a large response. */
   extraTimeoutMs?: number;
   maxSize?: number;
-  /** The most time that the bytes of a large response add to the timeout as they arrive. */
-  maxDownloadMs?: number;
-  /** Receives the time that they have added. */
-  onDownload?: (downloadMs: number) => void;
+  /** Is called before the request is sent. */
+  onRequest?: () => void;
+  /**
+   * Receives the size of each part of a 2xx response with a `maxSize` above the default, which also extends the timeout. No endpoint can prolong
+   * the read of an account or a receipt that way. `isShared` is set for the epochs that the verification waits for.
+   */
+  onDownload?: (size: number, isShared?: boolean) => void;
   /** Receives the duration of a request with a 2xx response. */
   onAnswer?: (durationMs: number) => void;
   /** Called when the verification of an answer waits for the proof of an epoch. `signal` also ends that wait. */
@@ -125,21 +127,22 @@ export class Endpoint {
   }
 
   /** Returns the body of a 2xx response, or throws an EndpointError. */
-  async requestBytes(path: string, { body, signal, extraTimeoutMs = 0, maxSize = DEFAULT_MAX_SIZE, maxDownloadMs = 0, onDownload, onAnswer }: RequestOptions = {}): Promise<Uint8Array> {
+  async requestBytes(path: string, { body, signal, extraTimeoutMs = 0, maxSize = DEFAULT_MAX_SIZE, onRequest, onDownload, onAnswer }: RequestOptions = {}): Promise<Uint8Array> {
     const deadline = createDeadline(Infinity, signal);
-    let downloadMs = 0;
-    const addDownloadTime = (size: number) => {
-      downloadMs = Math.min(size / MIN_BYTES_PER_MS, maxDownloadMs);
-      onDownload?.(downloadMs);
+    const meter = new DownloadMeter();
+    const addBytes = (size: number) => {
+      meter.addBytes(size);
+      onDownload?.(size);
     };
+    onRequest?.();
     // The timeout holds even if the platform ignores the signal.
-    const timeout = sleepExtensibly(() => this.timeoutMs + extraTimeoutMs + downloadMs, deadline.signal).then(() => {
+    const timeout = sleepExtensibly(() => this.timeoutMs + extraTimeoutMs + meter.durationMs, deadline.signal).then(() => {
       deadline.cancel();
       throw new Error('timed out');
     });
     const readResponse = async () => {
       const response = await this.sendRequest(path, body, deadline.signal);
-      const bytes = await readBody(response, maxSize, deadline.signal, addDownloadTime);
+      const bytes = await readBody(response, maxSize, deadline.signal, response.ok && maxSize > DEFAULT_MAX_SIZE ? addBytes : () => undefined);
       // A cancelled body ends like a complete one.
       return deadline.signal.aborted ? timeout : { response, bytes };
     };

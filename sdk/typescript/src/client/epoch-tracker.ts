@@ -1,22 +1,25 @@
 import type { Hex } from '../bytes.ts';
-import { getLatestEpoch, hasUnknownEpoch, type Chain } from '../protocol/chain.ts';
+import { getLatestEpoch, hasEpoch, hasUnknownEpoch, lacksAnnouncedEpoch, type Chain } from '../protocol/chain.ts';
 import { applyEpochProof } from '../protocol/epoch-proof.ts';
 import { EpochProof, type EpochRecord, type Header } from '../protocol/structures.ts';
+import { DownloadMeter, PageSizer } from './download.ts';
 import { decodeField, getArrayField, getField, isEndpointFault, type Endpoint, type RequestOptions } from './endpoint.ts';
 import type { EpochStore } from './epoch-store.ts';
 import { requestWithFailover, type EndpointPool } from './failover.ts';
 import { isStorageFull } from './storage.ts';
-import { createDeadline, HedgeTimer, sleep, waitForAbort } from './timers.ts';
+import { createDeadline, HedgeTimer, sleep, sleepExtensibly, waitForAbort } from './timers.ts';
 
-/** At most 250 KB at 20,000 checkers, which arrive within the timeout at 128 kbit/s even if `fetch` cannot stream. */
+/** At most 270 KB at 20,000 checkers. */
 const PAGE_LENGTH = 8;
 const MAX_PAGE_LENGTH = 64;
-const PAGE_REQUEST_OPTIONS = { maxSize: 4 << 20, extraTimeoutMs: 10_000, maxDownloadMs: 20_000 };
+const PAGE_REQUEST_OPTIONS = { maxSize: 4 << 20, extraTimeoutMs: 10_000 };
+/** Bounds the wait of a payment for an announced epoch, unless its bytes are arriving. */
+const ANNOUNCEMENT_TIMEOUT_MS = 3000;
 
 /** It is cancelled once no call waits for it. */
 interface Search {
   result: Promise<void>;
-  waiterCount: number;
+  waiters: Set<RequestOptions>;
   cancel: () => void;
 }
 
@@ -27,6 +30,7 @@ export class EpochTracker {
   private readonly store: EpochStore;
   private readonly pools: EndpointPool[];
   private readonly hedgeTimer = new HedgeTimer(2000, 1000, 2);
+  private readonly pageSizer = new PageSizer(1, PAGE_LENGTH);
   /** By the epoch hash that each seeks, so that a search for a false one delays no other. */
   private readonly searches = new Map<Hex, Search>();
 
@@ -37,48 +41,72 @@ export class EpochTracker {
   }
 
   /** Adds the epochs up to that of `header`, if the chain lacks it. A failure or an abort leaves it unknown, and is no error. */
-  async fetchEpochOf(header: Header, { signal, onEpochSearch }: RequestOptions): Promise<void> {
+  async fetchEpochOf(header: Header, options: RequestOptions): Promise<void> {
     if (!hasUnknownEpoch(this.chain, header)) return;
-    onEpochSearch?.(() => this.chain.epochs.length);
-    const [hash, wait] = [header.registryHash, createDeadline(Infinity, signal)];
-    const search = this.searches.get(hash) ?? this.startSearch(hash);
-    search.waiterCount++;
+    options.onEpochSearch?.(() => this.chain.epochs.length);
+    await this.waitForSearch(header.registryHash, options);
+  }
+
+  /** Tries to add the epoch that `header` announces. A payment goes on without it, since producers could withhold it. */
+  async fetchAnnouncedEpoch(header: Header, signal: AbortSignal): Promise<void> {
+    if (!lacksAnnouncedEpoch(this.chain, header) || header.nextEpochHash === undefined) return;
+    const [scope, meter] = [createDeadline(Infinity, signal), new DownloadMeter()];
+    void sleepExtensibly(() => ANNOUNCEMENT_TIMEOUT_MS + meter.durationMs, scope.signal).then(scope.cancel);
+    await this.waitForSearch(header.nextEpochHash, { signal: scope.signal, onDownload: (size) => meter.addBytes(size) }).finally(scope.cancel);
+  }
+
+  /** Adds every later epoch that `endpoint` proves. */
+  async fetchEpochs(endpoint: Endpoint, options: RequestOptions): Promise<void> {
+    for (let hasMore = true; hasMore; ) {
+      const page = await this.fetchPage(endpoint, options);
+      hasMore = page.hasMore && page.addedCount > 0;
+    }
+  }
+
+  private async fetchPage(endpoint: Endpoint, options: RequestOptions): Promise<{ hasMore: boolean; addedCount: number; isFull: boolean }> {
+    const [firstIndex, { length: requestedLength }] = [this.chain.epochs.length, this.pageSizer];
+    const json = await this.pageSizer.requestPage((length) => endpoint.requestJson(`/v1/epochs?from=${firstIndex}&limit=${length}`, { ...options, ...PAGE_REQUEST_OPTIONS }));
+    await this.applyPage(getArrayField(json, 'epochs', MAX_PAGE_LENGTH));
+    const addedCount = this.chain.epochs.length - firstIndex;
+    return { hasMore: getField(json, 'has_more') === true, addedCount, isFull: addedCount >= requestedLength };
+  }
+
+  private async waitForSearch(hash: Hex, { signal, onDownload }: RequestOptions): Promise<void> {
+    const [search, waiter, wait] = [this.searches.get(hash) ?? this.startSearch(hash), { onDownload }, createDeadline(Infinity, signal)];
+    search.waiters.add(waiter);
     try {
       await Promise.race([search.result, waitForAbort(wait.signal)]);
     } finally {
       wait.cancel();
-      if (--search.waiterCount === 0) {
+      search.waiters.delete(waiter);
+      if (search.waiters.size === 0) {
         search.cancel();
         this.searches.delete(hash);
       }
     }
   }
 
-  /** Adds every later epoch that `endpoint` proves. */
-  async fetchEpochs(endpoint: Endpoint, options: RequestOptions): Promise<void> {
-    for (let hasMore = true; hasMore; ) {
-      const firstIndex = this.chain.epochs.length;
-      const json = await endpoint.requestJson(`/v1/epochs?from=${firstIndex}&limit=${PAGE_LENGTH}`, { ...options, ...PAGE_REQUEST_OPTIONS });
-      await this.applyPage(getArrayField(json, 'epochs', MAX_PAGE_LENGTH));
-      hasMore = getField(json, 'has_more') === true && this.chain.epochs.length > firstIndex;
-    }
-  }
-
   private startSearch(hash: Hex): Search {
-    const { signal, cancel } = createDeadline(Infinity);
-    const search = { result: this.searchEpoch(hash, signal), waiterCount: 0, cancel };
+    const [{ signal, cancel }, waiters] = [createDeadline(Infinity), new Set<RequestOptions>()];
+    const search = { result: this.searchEpoch(hash, signal, (size) => waiters.forEach(({ onDownload }) => onDownload?.(size, true))), waiters, cancel };
     this.searches.set(hash, search);
     return search;
   }
 
-  private async searchEpoch(hash: Hex, signal: AbortSignal): Promise<void> {
-    const isKnown = () => this.chain.epochs.some((epoch) => epoch.hash === hash);
+  /** Each page fails over by itself. Short pages would let an endpoint choose the count of round trips. */
+  private async searchEpoch(hash: Hex, signal: AbortSignal, onDownload: (size: number) => void): Promise<void> {
+    const isKnown = () => hasEpoch(this.chain, hash);
     const stored = await this.store.loadEpochs(this.chain);
     if (stored.epochs.length > this.chain.epochs.length) this.chain = stored;
-    if (isKnown()) return;
-    await requestWithFailover(this.pools, (endpoint, options) => this.fetchEpochs(endpoint, options), { isSufficient: isKnown, hedgeTimer: this.hedgeTimer, signal }).catch((error: unknown) => {
-      if (!isEndpointFault(error)) throw error;
-    });
+    for (let needsPage = !isKnown(); needsPage && !signal.aborted; ) {
+      const epochCount = this.chain.epochs.length;
+      const page = await requestWithFailover(this.pools, (endpoint, options) => this.fetchPage(endpoint, options), {
+        isSufficient: ({ isFull }) => isFull || isKnown(), hedgeTimer: this.hedgeTimer, signal, onDownload,
+      }).catch((error: unknown) => {
+        if (!isEndpointFault(error)) throw error;
+      });
+      needsPage = this.chain.epochs.length > epochCount && (!isKnown() || (page?.isFull === true && page.hasMore));
+    }
   }
 
   /** Stores each epoch before it verifies the next, so that a slow phone keeps its progress. It yields to the event loop between them. */

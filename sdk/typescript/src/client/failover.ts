@@ -1,7 +1,8 @@
 import { BucketchainError, hasErrorCode, requireCondition } from '../errors.ts';
+import { Attempt, AttemptSet } from './attempts.ts';
 import { parseEndpointUrl } from './endpoint-url.ts';
 import { EndpointError, isEndpointFault, type Endpoint, type RequestOptions } from './endpoint.ts';
-import { createDeadline, sleepExtensibly, waitForAbort, waitForStall, type HedgeTimer } from './timers.ts';
+import { createDeadline, waitForAbort, waitForStall, type Deadline, type HedgeTimer } from './timers.ts';
 
 /** The most endpoints of one pool that a read tries, which bounds its duration when many are down. */
 const MAX_ATTEMPT_COUNT = 8;
@@ -65,11 +66,12 @@ export type EndpointRequest<T> = (endpoint: Endpoint, options: RequestOptions) =
 export interface FailoverOptions<T> {
   /** Default: every value is. */
   isSufficient?: (value: T) => boolean;
-  /** Gives the time after which the next endpoint is asked too. Default: only after a failure. */
+  /** Gives the time after which the next endpoint is asked too. Default: only after a failure, and without probes. */
   hedgeTimer?: HedgeTimer;
   /** Lifts MAX_ATTEMPT_COUNT, for a value that only a few endpoints may have. */
   needsEveryEndpoint?: boolean;
   signal?: AbortSignal;
+  onDownload?: RequestOptions['onDownload'];
 }
 
 /**
@@ -77,43 +79,79 @@ export interface FailoverOptions<T> {
  * returns the last value, or throws a FailoverError if no endpoint gave one. Errors that are not an endpoint's fault, such as
  * a conflict, pass through. No call of `request` outlives it.
  */
-export async function requestWithFailover<T>(pools: EndpointPool[], request: EndpointRequest<T>, { isSufficient = () => true, hedgeTimer, needsEveryEndpoint = false, signal }: FailoverOptions<T> = {}): Promise<T> {
+export async function requestWithFailover<T>(pools: EndpointPool[], request: EndpointRequest<T>, { isSufficient = () => true, hedgeTimer, needsEveryEndpoint = false, signal, onDownload }: FailoverOptions<T> = {}): Promise<T> {
   const scope = createDeadline(Infinity, signal);
   const failures: BucketchainError[] = [];
   const results: { sufficient?: { value: T }; last?: { value: T }; fatal?: { error: unknown } } = {};
-  const answeredEndpoints = new Set<Endpoint>();
-  const attemptRequest = async (endpoint: Endpoint, callbacks: Pick<RequestOptions, 'onDownload' | 'onEpochSearch'>) => {
-    const onAnswer = (durationMs: number) => {
-      answeredEndpoints.add(endpoint);
-      hedgeTimer?.observeDuration(durationMs);
+  const set = new AttemptSet(listEndpoints(...(needsEveryEndpoint ? pools.flat().map((other) => [other]) : pools)), hedgeTimer !== undefined);
+  const requests: Promise<void>[] = [];
+  let wait: Deadline | undefined;
+  const endTurn = (attempt: Attempt) => {
+    attempt.dueMs = 0;
+    wait?.cancel();
+  };
+  const runAttempt = async (attempt: Attempt, searchDelayMs: number) => {
+    const { endpoint, meter, scope: { signal: attemptSignal } } = attempt;
+    const options: RequestOptions = {
+      signal: attemptSignal,
+      onRequest: () => (attempt.isWaiting = true),
+      onDownload: (size, isShared) => {
+        // A second request for a small answer costs little.
+        if (isShared && meter.size === 0) return;
+        attempt.isWaiting = true;
+        meter.addBytes(size);
+        onDownload?.(size);
+      },
+      onAnswer: (durationMs) => {
+        // The time to verify an answer is not the endpoint's.
+        [attempt.dueMs, attempt.isWaiting] = [Infinity, false];
+        hedgeTimer?.observeDuration(durationMs);
+      },
+      // Only this endpoint may claim that epoch.
+      onEpochSearch: (getEpochCount) => void waitForStall(getEpochCount, searchDelayMs, attemptSignal).then(() => endTurn(attempt)),
     };
     try {
-      results.last = { value: await request(endpoint, { signal: scope.signal, onAnswer, ...callbacks }) };
+      results.last = { value: await request(endpoint, options) };
       if (isSufficient(results.last.value)) results.sufficient ??= results.last;
     } catch (error) {
-      if (isEndpointFault(error)) failures.push(error.message.startsWith(endpoint.url) ? error : new BucketchainError(error.code, `${endpoint.url}: ${error.message}`));
-      else results.fatal ??= { error };
+      if (!isEndpointFault(error)) results.fatal ??= { error };
+      else if (set.running.has(attempt)) failures.push(error.message.startsWith(endpoint.url) ? error : new BucketchainError(error.code, `${endpoint.url}: ${error.message}`));
+    }
+    if (!scope.signal.aborted && set.running.has(attempt)) {
+      const running = [...set.running];
+      const slowerAttempts = results.sufficient ? running.slice(0, running.indexOf(attempt)).filter((other) => other.meter.size > 0) : results.fatal ? [] : [attempt];
+      for (const other of slowerAttempts) penalizeEndpoint(other.endpoint);
     }
     if (results.sufficient ?? results.fatal) scope.cancel();
+    set.running.delete(attempt);
+    attempt.scope.cancel();
   };
-  const attempts: Promise<void>[] = [];
-  for (const endpoint of listEndpoints(...(needsEveryEndpoint ? pools.flat().map((other) => [other]) : pools))) {
-    const turn = createDeadline(Infinity, scope.signal);
-    const delayMs = hedgeTimer ? hedgeTimer.delayMs * hedgeTimer.growthFactor ** attempts.length : Infinity;
+  /** Starts the next endpoint, if there is one. */
+  const startAttempt = (): Attempt | undefined => {
+    const endpoint = set.waiting.shift();
+    if (!endpoint) return undefined;
+    const attempt = new Attempt(endpoint, hedgeTimer ? hedgeTimer.delayMs * hedgeTimer.growthFactor ** requests.length : Infinity, scope.signal);
+    set.running.add(attempt);
+    requests.push(runAttempt(attempt, EPOCH_SEARCH_DELAY_MS * 2 ** requests.length).finally(() => endTurn(attempt)));
+    return attempt;
+  };
+  // `current` has the turn. A probe's attempt gets it only if it outlasts the others.
+  for (let current = startAttempt(); !scope.signal.aborted && set.waiting.length + set.running.size > 0; ) {
+    const nowMs = performance.now();
     // A second download would only share the link with one whose bytes are arriving.
-    let extraDelayMs = 0;
-    // Only this endpoint may claim that epoch.
-    const searchDelayMs = EPOCH_SEARCH_DELAY_MS * 2 ** attempts.length;
-    const onEpochSearch = (getEpochCount: () => number) => void waitForStall(getEpochCount, searchDelayMs, turn.signal).then(turn.cancel);
-    attempts.push(attemptRequest(endpoint, { onDownload: (downloadMs) => (extraDelayMs = downloadMs), onEpochSearch }).finally(turn.cancel));
-    await sleepExtensibly(() => delayMs + extraDelayMs, turn.signal);
-    // The time to verify an answer is not the endpoint's.
-    if (answeredEndpoints.has(endpoint)) await waitForAbort(turn.signal);
-    turn.cancel();
-    if (scope.signal.aborted) break;
-    penalizeEndpoint(endpoint);
+    const dueMs = current !== undefined || set.waiting.length > 0 ? Math.max(current?.dueMs ?? 0, set.getProgressEndMs()) : Infinity;
+    if (nowMs >= dueMs) {
+      if (current && set.running.has(current)) penalizeEndpoint(current.endpoint);
+      current = startAttempt();
+    } else if (nowMs >= set.probeMs) {
+      if (set.advanceProbe()) startAttempt();
+      if (!current || !set.running.has(current)) [current] = set.running;
+    } else {
+      wait = createDeadline(Math.ceil(Math.min(dueMs, set.probeMs) - nowMs), scope.signal);
+      await waitForAbort(wait.signal);
+    }
   }
-  await Promise.all(attempts).finally(scope.cancel);
+  await Promise.all(requests).finally(scope.cancel);
   if (results.fatal) throw results.fatal.error;
   const result = results.sufficient ?? results.last;
   if (result) return result.value;

@@ -4,13 +4,15 @@ import type { VerifiedReceipt } from '../protocol/receipt.ts';
 import type { Receipt, UnsignedTransfer } from '../protocol/structures.ts';
 import { involvesAccount } from '../protocol/transfer.ts';
 import { decodeTransactionList, verifyReceipt } from './answers.ts';
+import type { PageSizer } from './download.ts';
 import { EndpointError, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
 import { Backoff, sleep } from './timers.ts';
 import type { Verifier } from './verifier.ts';
 
 export const MAX_HISTORY_PAGE_LENGTH = 100;
 /** A page has up to 101 certificates, each with one bit for every checker. */
-export const PAGE_REQUEST_OPTIONS = { maxSize: 16 << 20, maxDownloadMs: 20_000 };
+export const PAGE_REQUEST_OPTIONS = { maxSize: 16 << 20 };
+export const MIN_HISTORY_PAGE_LENGTH = 4;
 const LATER_PAGE_RETRY_MS = 10_000;
 
 /** Executed and failed transfers from and to one account, newest first. */
@@ -33,7 +35,8 @@ export type EndpointPage = Omit<HistoryPage, 'hasPredecessor'>;
 
 interface PageRequest extends RequestOptions {
   cursor: string;
-  limit: number;
+  /** A number is the length of the page. */
+  limit: number | PageSizer;
   /** A search that may conclude that a nonce is pruned must not set it. */
   allowStale?: boolean;
   /** Selects the transfers to verify and return. Each other block saves a pairing. */
@@ -71,8 +74,12 @@ export async function retryRequest<T>(request: () => Promise<T>, isRetryable: (e
 
 /** Reads and verifies one page of the transactions of `address`. It yields to the event loop between blocks. */
 export async function readHistoryPage(verifier: Verifier, endpoint: Endpoint, address: Address, { cursor, limit, allowStale, isSelected = () => true, onLastPosition, ...options }: PageRequest): Promise<EndpointPage> {
-  const json = await endpoint.requestJson(`/v1/accounts/${convertAddressToHex(address)}/transactions?limit=${limit}&cursor=${encodeURIComponent(cursor)}${allowStale ? '&allow_stale=true' : ''}`, { ...options, ...PAGE_REQUEST_OPTIONS });
-  const [page, nextCursor] = [decodeTransactionList(json, limit), readNextCursor(json)];
+  const requestPage = async (length: number) => ({
+    json: await endpoint.requestJson(`/v1/accounts/${convertAddressToHex(address)}/transactions?limit=${length}&cursor=${encodeURIComponent(cursor)}${allowStale ? '&allow_stale=true' : ''}`, { ...options, ...PAGE_REQUEST_OPTIONS }),
+    length,
+  });
+  const { json, length } = await (typeof limit === 'number' ? requestPage(limit) : limit.requestPage(requestPage));
+  const [page, nextCursor] = [decodeTransactionList(json, length), readNextCursor(json)];
   const receipts: VerifiedReceipt[] = [];
   // A listed transfer may be skipped in several blocks, but has at most one other result.
   for (const unverified of page.filter(({ proof }) => proof.result !== 'skipped' && isSelected(proof.transfer))) {

@@ -43,16 +43,25 @@ type BlockTime = Pick<AccountCheckpoint, 'timestampMs'>;
 export interface ServedStatement {
   statement: Statement;
   endpoint: Endpoint;
-  /** The timestamp of the endpoint's latest block plus the time since the first page arrived, so that a long verification does not look like a lag. */
+  /** The timestamp of the endpoint's latest block plus the time since it built the first page, so that a long download or verification does not look like a lag. */
   head: BlockTime;
   /** The parts after `statement`, oldest first. The newest is left out, since it is read together with any later transfers. */
   backlog: BacklogPart[];
 }
 
-const formatHistoryPath = ({ address, number }: AccountCheckpoint) => `/v1/accounts/${convertAddressToHex(address)}/transactions?after=${number}&allow_stale=true&limit=${MAX_HISTORY_PAGE_LENGTH}`;
+/** An unverified page, with the length that was requested. */
+interface ServedPage {
+  json: unknown;
+  length: number;
+}
 
-const requestLaterPage = (endpoint: Endpoint, start: AccountCheckpoint, cursor: string, options: RequestOptions) =>
-  retryLaterPage(() => endpoint.requestJson(`${formatHistoryPath(start)}&cursor=${encodeURIComponent(cursor)}`, { ...options, ...PAGE_REQUEST_OPTIONS }), options.signal);
+async function requestPage(endpoint: Endpoint, { address, number }: AccountCheckpoint, length: number, query: string, options: RequestOptions): Promise<ServedPage> {
+  const path = `/v1/accounts/${convertAddressToHex(address)}/transactions?after=${number}&allow_stale=true&limit=${length}${query}`;
+  return { json: await endpoint.requestJson(path, { ...options, ...PAGE_REQUEST_OPTIONS }), length };
+}
+
+const requestLaterPage = ({ historySizer }: ChainReader, endpoint: Endpoint, start: AccountCheckpoint, cursor: string, options: RequestOptions) =>
+  retryLaterPage(() => historySizer.requestPage((length) => requestPage(endpoint, start, length, `&cursor=${encodeURIComponent(cursor)}`, options)), options.signal);
 
 /** Returns `Statement.firstServedNumber` as the page `json` states it, or 0 if the page covers every block of `range` after `start`. */
 function readFirstServedNumber(json: unknown, start: AccountCheckpoint, { fromNumber = 0n }: StatementRange = {}): bigint {
@@ -63,35 +72,42 @@ function readFirstServedNumber(json: unknown, start: AccountCheckpoint, { fromNu
 const setFirstServedNumber = (statement: Statement, firstServedNumber: bigint): Statement => (firstServedNumber > 0n ? { ...statement, firstServedNumber } : statement);
 
 /**
- * Verifies the page `json` and the later ones, and passes each receipt to `onReceipt` with the cursor of its page, unless that is the first.
+ * Verifies the page `served` and the later ones, and passes each receipt to `onReceipt` with the cursor of its page, unless that is the first.
  * Each page but the last must be full, and positions must fall, so the account's true history bounds the work. Returns the last page.
  */
-async function readPages({ verifier }: ChainReader, endpoint: Endpoint, start: AccountCheckpoint, json: unknown, options: RequestOptions, onReceipt: (receipt: VerifiedReceipt, cursor?: string) => void): Promise<unknown> {
+async function readPages(client: ChainReader, endpoint: Endpoint, start: AccountCheckpoint, served: ServedPage, options: RequestOptions, onReceipt: (receipt: VerifiedReceipt, cursor?: string) => void): Promise<unknown> {
   for (let lastPosition = 1n << 128n, cursor: string | undefined; ; ) {
+    const { json, length } = served;
     const page = decodeTransactionList(json, MAX_HISTORY_PAGE_LENGTH + 1);
     for (const unverified of page) {
-      const [position, receipt] = [getPosition(unverified), await verifyReceipt(verifier, unverified, options)];
+      const [position, receipt] = [getPosition(unverified), await verifyReceipt(client.verifier, unverified, options)];
       requireValid(position < lastPosition && involvesAccount(receipt.transfer, start.address), `transfer ${receipt.id} is repeated, out of order or of another account`);
       if (position >> 64n !== lastPosition >> 64n) await sleep(0);
       lastPosition = position;
       onReceipt(receipt, cursor);
     }
-    if ((cursor = page.length < MAX_HISTORY_PAGE_LENGTH ? undefined : readNextCursor(json)) === undefined) return json;
-    json = await requestLaterPage(endpoint, start, cursor, options);
+    if ((cursor = page.length < length ? undefined : readNextCursor(json)) === undefined) return json;
+    served = await requestLaterPage(client, endpoint, start, cursor, options);
   }
 }
 
 /** Replays the transfers that one endpoint serves after `start`. */
 export async function readStatement(client: ChainReader, endpoint: Endpoint, start: AccountCheckpoint, { minNumber = start.number, waitMs, partSize = Infinity, fallback, firstPageSignal, ...options }: StatementRequest): Promise<ServedStatement> {
-  const path = formatHistoryPath(start);
-  const json = await endpoint.requestJson(waitMs ? `${path}&wait=final&timeout=${waitMs}ms` : path, { ...options, ...PAGE_REQUEST_OPTIONS, extraTimeoutMs: waitMs, signal: firstPageSignal ?? options.signal });
+  // A long poll's page was built when its first bytes arrive.
+  let getElapsedMs = waitMs ? undefined : startStopwatch();
+  const onDownload = (size: number, isShared?: boolean) => {
+    getElapsedMs ??= startStopwatch();
+    options.onDownload?.(size, isShared);
+  };
+  const requestFirstPage = (length: number) => requestPage(endpoint, start, length, waitMs ? `&wait=final&timeout=${waitMs}ms` : '', { ...options, onDownload, extraTimeoutMs: waitMs, signal: firstPageSignal ?? options.signal });
+  const firstPage = await (waitMs ? requestFirstPage(client.historySizer.length) : client.historySizer.requestPage(requestFirstPage));
+  const { json } = firstPage;
   if (fallback && readFirstServedNumber(json, start, options) >= (fallback.statement.firstServedNumber ?? 0n)) return fallback;
-  const getElapsedMs = startStopwatch();
   const last = getArrayField(json, 'certificates', MAX_HISTORY_PAGE_LENGTH + 1).find((element) => getField(element, 'number') === (getField(json, 'last_number') ?? 0));
   const latest = getCheckpoint(await verifyAccountAnswer(client.verifier, { certificate: getField(last, 'certificate'), proof: getField(json, 'account_proof') }, start.address, minNumber, options));
   const backlog: BacklogPart[] = [];
   let [end, receipts] = [latest, [] as VerifiedReceipt[]];
-  const lastPage = await readPages(client, endpoint, start, json, options, (receipt, cursor) => {
+  const lastPage = await readPages(client, endpoint, start, firstPage, options, (receipt, cursor) => {
     const { number, timestampMs } = receipt.block.header;
     if (cursor !== undefined && receipts.length >= partSize && number !== receipts[receipts.length - 1]?.block.header.number) {
       const state = undoReceipts(end, receipts);
@@ -101,7 +117,7 @@ export async function readStatement(client: ChainReader, endpoint: Endpoint, sta
     }
     receipts.push(receipt);
   });
-  const head = { timestampMs: latest.timestampMs + BigInt(Math.round(getElapsedMs())) };
+  const head = { timestampMs: latest.timestampMs + BigInt(Math.round(getElapsedMs?.() ?? 0)) };
   const statement = setFirstServedNumber(replayReceipts(start, end, receipts.reverse(), options), readFirstServedNumber(lastPage, start, options));
   return { statement, endpoint, head, backlog: backlog.reverse().slice(1) };
 }
@@ -109,7 +125,7 @@ export async function readStatement(client: ChainReader, endpoint: Endpoint, sta
 /** Replays the transfers from `start` to the end of `part`. */
 export async function readPartStatement(client: ChainReader, start: AccountCheckpoint, { endpoint, cursor, end }: BacklogPart, signal?: AbortSignal): Promise<Statement> {
   const receipts: VerifiedReceipt[] = [];
-  const lastPage = await readPages(client, endpoint, start, await requestLaterPage(endpoint, start, cursor, { signal }), { signal }, (receipt) => {
+  const lastPage = await readPages(client, endpoint, start, await requestLaterPage(client, endpoint, start, cursor, { signal }), { signal }, (receipt) => {
     if (receipt.block.header.number <= end.number) receipts.push(receipt);
   });
   return setFirstServedNumber(replayReceipts(start, end, receipts.reverse(), {}), readFirstServedNumber(lastPage, start));

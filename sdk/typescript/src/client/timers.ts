@@ -83,10 +83,10 @@ export class HedgeTimer {
   delayMs: number;
   /** Multiplies the delay for each further endpoint of one read, because large downloads slow each other. */
   readonly growthFactor: number;
-  private readonly minDelayMs: number;
+  private readonly minDelayMs: number | (() => number);
   private estimate: { meanMs: number; deviationMs: number } | undefined;
 
-  constructor(initialDelayMs: number, minDelayMs: number, growthFactor = 1) {
+  constructor(initialDelayMs: number, minDelayMs: number | (() => number), growthFactor = 1) {
     this.growthFactor = growthFactor;
     this.delayMs = initialDelayMs;
     this.minDelayMs = minDelayMs;
@@ -98,7 +98,7 @@ export class HedgeTimer {
     const estimate = (this.estimate ??= { meanMs: sampleMs, deviationMs: sampleMs / 2 });
     estimate.deviationMs += (Math.abs(sampleMs - estimate.meanMs) - estimate.deviationMs) / 4;
     estimate.meanMs += (sampleMs - estimate.meanMs) / 8;
-    this.delayMs = Math.max(estimate.meanMs + Math.max(3 * estimate.deviationMs, estimate.meanMs / 4), this.minDelayMs);
+    this.delayMs = Math.max(estimate.meanMs + Math.max(3 * estimate.deviationMs, estimate.meanMs / 4), typeof this.minDelayMs === 'number' ? this.minDelayMs : this.minDelayMs());
   }
 }
 

@@ -115,6 +115,11 @@ export class Verifier {
     }
   }
 
+  /** Tries to add the epoch that the latest block announces, whose parameters a new transfer may meet. */
+  fetchAnnouncedEpoch(signal: AbortSignal): Promise<void> {
+    return this.epochs.fetchAnnouncedEpoch(this.latestHeader, signal);
+  }
+
   /** Merges the latest block and any conflict with those that other clients have stored, and throws the ConflictError if there is one. */
   async synchronize(): Promise<void> {
     await this.saveCheckpoint();

@@ -14,7 +14,7 @@ import { searchReceipt } from './receipt-search.ts';
 
 /** The most blocks of one update, and so the most that a restart repeats. */
 const SCAN_BLOCK_COUNT = 64n;
-const BLOCK_REQUEST_OPTIONS = { maxSize: 256 << 20, maxDownloadMs: 600_000 };
+const BLOCK_REQUEST_OPTIONS = { maxSize: 256 << 20 };
 
 /** The last block that a watch must read, and the receipts that it need not request. */
 export interface BlockScan {

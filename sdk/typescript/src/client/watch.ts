@@ -7,7 +7,7 @@ import { penalizeEndpoint } from './failover.ts';
 import { requestGenesisCheckpoint } from './genesis-account.ts';
 import { isSuccessor, readPartStatement, readStatement, rebaseCheckpoint, requestStatement, type ServedStatement } from './statements.ts';
 import { MemoryStorage } from './storage.ts';
-import { Backoff } from './timers.ts';
+import { Backoff, createDeadline } from './timers.ts';
 import { DEFAULT_UPDATE_SIZE, type BacklogPart } from './watch-backlog.ts';
 import { planBlockScan, readBlockStatement, type BlockScan } from './watch-blocks.ts';
 import { openPosition, saveFirstPosition } from './watch-start.ts';
@@ -35,12 +35,16 @@ export interface WatchOptions {
 
 /** Bounds how far the timeouts of a proxy shorten the polls. */
 const MIN_POLL_TIMEOUT_MS = 1000;
+/** The time after a long poll's timeout within which its answer must have arrived. */
+const POLL_ALLOWANCE_MS = 5000;
 
 /** Returns undefined, and penalizes the endpoint, for every answer that another endpoint may improve. */
 async function pollStatement(client: ChainReader, endpoint: Endpoint, start: AccountCheckpoint, poll: { waitMs: number; partSize: number }, signal?: AbortSignal): Promise<ServedStatement | undefined> {
   const [startMs, { waitMs }] = [performance.now(), poll];
+  // No probe replaces this endpoint, so its bytes do not extend the time for the first page.
+  const firstPage = createDeadline(waitMs + POLL_ALLOWANCE_MS, signal);
   try {
-    const served = await readStatement(client, endpoint, start, { ...poll, signal });
+    const served = await readStatement(client, endpoint, start, { ...poll, signal, firstPageSignal: firstPage.signal }).finally(firstPage.cancel);
     const { statement, head } = served;
     const isEarly = statement.entries.length === 0 && performance.now() - startMs < waitMs / 2;
     if (statement.isComplete && statement.firstServedNumber === undefined && client.liveness.hasRecentTimestamp(head) && !isEarly) return served;

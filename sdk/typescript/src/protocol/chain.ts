@@ -84,6 +84,23 @@ export function hasUnknownEpoch(chain: Chain, header: Header): boolean {
   return header.version === 3 && header.number >= latest.firstNumber && (latest.version !== 3 || header.registryHash !== latest.hash);
 }
 
+export const hasEpoch = ({ epochs }: Chain, hash: Hex): boolean => epochs.some((epoch) => epoch.index > 0 && epoch.hash === hash);
+
+/** Reports whether `header` announces an epoch whose parameters are unknown. */
+export const lacksAnnouncedEpoch = (chain: Chain, { nextEpochHash = ZERO_HASH }: Header): boolean => nextEpochHash !== ZERO_HASH && !hasEpoch(chain, nextEpochHash);
+
+/** Returns how many blocks follow `number` within `durationMs`, if each takes the interval of its own epoch. */
+export function countBlocks(chain: Chain, number: bigint, durationMs: number): number {
+  let [epoch, count] = [getEpoch(chain, number + 1n), 0];
+  for (const next of chain.epochs.slice(epoch.index + 1)) {
+    const remainingCount = Number(next.firstNumber - 1n - number) - count;
+    const remainingMs = remainingCount * epoch.parameters.blockIntervalMs;
+    if (durationMs < remainingMs) break;
+    [epoch, count, durationMs] = [next, count + remainingCount, durationMs - remainingMs];
+  }
+  return count + Math.floor(durationMs / epoch.parameters.blockIntervalMs);
+}
+
 /** Throws `invalid_proof` unless `header` has the encoding of the version of `epoch`. */
 export function checkHeaderVersion(epoch: Epoch, header: Header): void {
   requireValid((header.version === 3) === (epoch.version === 3), `the header at height ${header.height} does not have the encoding of protocol version ${epoch.version}`);

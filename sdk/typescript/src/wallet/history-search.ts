@@ -1,7 +1,7 @@
 import { readAccount } from '../client/answers.ts';
 import { EndpointError, isEndpointFault, type Endpoint, type RequestOptions } from '../client/endpoint.ts';
 import { penalizeEndpoint, requestWithFailover } from '../client/failover.ts';
-import { MAX_HISTORY_PAGE_LENGTH, readHistoryPage, retryLaterPage } from '../client/history.ts';
+import { readHistoryPage, retryLaterPage } from '../client/history.ts';
 import type { LightClient } from '../client/light-client.ts';
 import { isSuccessor } from '../client/statements.ts';
 import { BucketchainError, requireValid } from '../errors.ts';
@@ -16,6 +16,8 @@ interface SearchProgress {
   range: string;
   /** Where the last call ran out of time. */
   lastCursor: string | undefined;
+  /** A read from `lastCursor` has reached the end of a history. Each endpoint with its own cursor then continues there. */
+  hasReachedEnd?: true;
   /** Where each endpoint's history, read from its newest page, continues. */
   cursors: Map<Endpoint, string | undefined>;
   /** The `first_number` of each endpoint whose history has been read from its newest page to its end. */
@@ -70,7 +72,7 @@ export async function searchHistory(client: LightClient, store: PaymentStore, ad
     };
     try {
       do {
-        const requestPage = () => readHistoryPage(client.verifier, endpoint, address, { ...options, cursor: cursor ?? '', limit: MAX_HISTORY_PAGE_LENGTH, allowStale, isSelected: observeTransfer, onLastPosition }).catch(noteFailure);
+        const requestPage = () => readHistoryPage(client.verifier, endpoint, address, { ...options, cursor: cursor ?? '', limit: client.historySizer, allowStale, isSelected: observeTransfer, onLastPosition }).catch(noteFailure);
         const { receipts, nextCursor, firstNumber } = await (cursor === undefined ? requestPage() : retryLaterPage(requestPage, options.signal));
         await store.saveReceipts(receipts);
         coveredNonces = receipts.map(({ transfer }) => transfer.nonce).reduce(addNonce, coveredNonces);
@@ -78,7 +80,7 @@ export async function searchHistory(client: LightClient, store: PaymentStore, ad
         if (isFromNewest) cursors.set(endpoint, cursor);
         if (isFromNewest && cursor === undefined) firstNumbers.set(endpoint, firstNumber);
       } while (cursor !== undefined && !isComplete());
-      if (!isFromNewest) progress.lastCursor = undefined;
+      if (!isFromNewest) [progress.lastCursor, progress.hasReachedEnd] = [undefined, true];
     } finally {
       if (signal.aborted && cursor !== undefined) {
         // The endpoint may be the cause, so the next call continues with another.
@@ -101,7 +103,8 @@ export async function searchHistory(client: LightClient, store: PaymentStore, ad
   };
   await requestWithFailover([client.producers], async (endpoint, options) => {
     // The cursor is another endpoint's claim, so only a search from the newest page can show that a nonce is missing.
-    if (lastCursor !== undefined && !cursors.has(endpoint)) await readPages(endpoint, options, lastCursor, false);
+    const isBehind = !cursors.has(endpoint) || (!progress.hasReachedEnd && ![undefined, lastCursor].includes(cursors.get(endpoint)));
+    if (lastCursor !== undefined && isBehind) await readPages(endpoint, options, lastCursor, false);
     if (needsPruningLimits && !isComplete() && !cursors.has(endpoint)) await readPruningLimit(endpoint, options);
     if (!isComplete() && !firstNumbers.has(endpoint)) await readPages(endpoint, options, cursors.get(endpoint), true);
     if (isComplete()) return;

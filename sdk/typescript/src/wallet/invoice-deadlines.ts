@@ -3,6 +3,7 @@ import type { LightClient } from '../client/light-client.ts';
 import { StoredValue } from '../client/storage.ts';
 import { convertAddressToHex } from '../protocol/address.ts';
 import { deriveCanonicalReference } from '../protocol/canonical-text.ts';
+import { countBlocks } from '../protocol/chain.ts';
 import { MAX_U64, type Decoded } from '../protocol/codec.ts';
 import { deriveAddress } from '../protocol/hashes.ts';
 import { INVOICE_KEY_PREFIX } from './invoice.ts';
@@ -35,6 +36,6 @@ export class InvoiceDeadlines {
     const reference = deriveCanonicalReference(this.senderKey, idempotencyKey);
     const deadlineMs = (await this.stored.read())?.find((entry) => entry.reference === reference)?.deadlineMs ?? 0n;
     const { latestHeader: { number, timestampMs }, chain } = this.client;
-    return deadlineMs > timestampMs ? number + (deadlineMs - 1n - timestampMs) / BigInt(chain.parameters.blockIntervalMs) : number;
+    return deadlineMs > timestampMs ? number + BigInt(countBlocks(chain, number, Number(deadlineMs - 1n - timestampMs))) : number;
   }
 }

@@ -144,7 +144,9 @@ export class PaymentStore {
       for (const [index, requested] of payments.entries()) {
         const queued = findQueued(requested.idempotencyKey);
         if (Boolean(queued) !== (source === 'queue') || (source !== 'queue' && this.isCancelledSince(state, source, requested))) continue;
-        if (needsTransfer(requested, records[index])) candidates.push(queued ?? { ...requested, firstNonce: requested.firstNonce ?? state.accountNonce ?? 0n });
+        // The check of a queued payment has set its going fee.
+        const checked = queued && (queued.isFeeNamed || requested.isFeeNamed || requested.fee <= queued.fee ? queued : { ...queued, fee: requested.fee, allowHighFee: true });
+        if (needsTransfer(requested, records[index])) candidates.push(checked ?? { ...requested, firstNonce: requested.firstNonce ?? state.accountNonce ?? 0n });
         else if (queued) queue.delete(queued.idempotencyKey);
       }
       for (const terms of candidates) queue.set(terms.idempotencyKey, terms);

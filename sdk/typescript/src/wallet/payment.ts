@@ -45,8 +45,9 @@ async function verifyOutcome(client: LightClient, record: PaymentRecord): Promis
   try {
     receipt = await client.verifyStoredReceipt(outcome.receipt);
   } catch (error) {
-    if (chainId !== client.chain.id && hasErrorCode(error, 'wrong_chain', 'unknown_epoch')) return undefined;
-    if (!hasErrorCode(error, 'invalid_encoding', 'invalid_proof', 'wrong_chain', 'unknown_epoch')) throw error;
+    // A full storage drops its epochs, which only an endpoint can restore.
+    if (hasErrorCode(error, 'unknown_epoch') || (chainId !== client.chain.id && hasErrorCode(error, 'wrong_chain'))) return undefined;
+    if (!hasErrorCode(error, 'invalid_encoding', 'invalid_proof', 'wrong_chain')) throw error;
   }
   requireCondition(receipt && resolvePayment(record, receipt)?.outcome?.kind === outcome.kind, 'invalid_storage', `the stored receipt of ${JSON.stringify(idempotencyKey)} does not prove the state ${outcome.kind}`);
   return receipt;

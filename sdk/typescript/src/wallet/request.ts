@@ -40,7 +40,7 @@ export function parseRequest(chain: Chain, { idempotencyKey, recipient, amount, 
   requireCondition(!canonicalizeText(idempotencyKey).startsWith(GAP_KEY_PREFIX), 'invalid_argument', `idempotencyKey must not start with the reserved prefix ${GAP_KEY_PREFIX}`);
   requireCondition(typeof amount === 'bigint' && typeof fee === 'bigint', 'invalid_argument', `amount and fee must be bigint values, got ${typeof amount} and ${typeof fee}`);
   const isUnpaid = isNewKey && !allowRetry;
-  return { idempotencyKey, recipient: parseChecksummedAddress(recipient, 'recipient'), amount, fee, memo: encodeMemo(memo), allowHighFee, isFeeNamed: namedFee !== undefined, allowRetry, allowSameTerms: allowSameTerms || isUnpaid, firstNonce: isUnpaid ? undefined : 0n, needsGoingFee: namedFee === undefined };
+  return { idempotencyKey, recipient: parseChecksummedAddress(recipient, 'recipient'), amount, fee, memo: encodeMemo(memo), allowHighFee: allowHighFee && namedFee !== undefined, isFeeNamed: namedFee !== undefined, allowRetry, allowSameTerms: allowSameTerms || isUnpaid, firstNonce: isUnpaid ? undefined : 0n, needsGoingFee: namedFee === undefined };
 }
 
 export function getPlausibleFeeLimit({ parameters }: Chain): bigint {
@@ -52,20 +52,25 @@ export function hasUnconfirmedFee(chain: Chain, { fee, allowHighFee }: PaymentTe
   return !allowHighFee && fee > getPlausibleFeeLimit(chain);
 }
 
+export const hasExcessiveFee = (chain: Chain, terms: PaymentTerms): boolean => terms.fee >= terms.amount && hasUnconfirmedFee(chain, terms);
+
 /** Returns `terms` with a fee that is valid on `chain`, which may succeed the one that they were queued for. A named fee stays. */
-export function adjustQueuedFee(chain: Chain, terms: QueuedPayment): QueuedPayment {
+export function adjustQueuedFee(chain: Chain, terms: QueuedPayment & Pick<PaymentTerms, 'needsGoingFee'>): QueuedPayment & Pick<PaymentTerms, 'needsGoingFee'> {
   const { minFee } = chain.parameters;
-  return !terms.isFeeNamed && (terms.fee < minFee || hasUnconfirmedFee(chain, terms)) ? { ...terms, fee: minFee } : terms;
+  if (terms.isFeeNamed) return terms;
+  // The storage lacks `needsGoingFee`. A default fee has `allowHighFee` once it is raised or signed.
+  if (terms.needsGoingFee === undefined && !terms.allowHighFee) return { ...terms, fee: minFee, needsGoingFee: true };
+  return terms.fee < minFee || hasUnconfirmedFee(chain, terms) ? { ...terms, fee: minFee } : terms;
 }
 
-/** Throws unless a new payment may have `terms`. The limits do not apply to a retry, whose transfer may be of an earlier chain or release. */
-export function requireSignableTerms(chain: Chain, terms: PaymentTerms): void {
+/** Throws unless a new payment may have `terms` in a block with `minFee`. The limits do not apply to a retry, whose transfer may be of an earlier chain or release. */
+export function requireSignableTerms(chain: Chain, terms: PaymentTerms, minFee: bigint): void {
   const { amount, fee, memo } = terms;
   const prefix = `payment ${JSON.stringify(terms.idempotencyKey)}:`;
-  const fault = findAmountFault(chain, amount, fee);
+  const fault = findAmountFault({ ...chain, parameters: { ...chain.parameters, minFee } }, amount, fee);
   requireCondition(fault === undefined, 'invalid_argument', `${prefix} ${fault ?? ''}`);
   requireCondition(memo.length <= MAX_MEMO_TEXT_SIZE, 'invalid_argument', `${prefix} memo has ${memo.length} bytes, the limit is ${MAX_MEMO_TEXT_SIZE}`);
-  requireCondition(fee < amount || !hasUnconfirmedFee(chain, terms), 'excessive_fee', `${prefix} fee ${fee} is not below amount ${amount}, and min_fee is ${chain.parameters.minFee}: set allowHighFee to pay it`);
+  requireCondition(!hasExcessiveFee(chain, terms), 'excessive_fee', `${prefix} fee ${fee} is not below amount ${amount}, and min_fee is ${chain.parameters.minFee}: set allowHighFee to pay it`);
 }
 
 /** Returns undefined if a stored payment pays what `terms` ask for. The fee may differ. */

@@ -2,6 +2,7 @@
 // only if every lower nonce is final and known not to have paid it, or at the nonce that a final reservation binds it to.
 import type { Hex } from '../bytes.ts';
 import type { LightClient } from '../client/light-client.ts';
+import { countBlocks } from '../protocol/chain.ts';
 import { addNonce, findMissingNonce } from './nonce-set.ts';
 import { generateFreeNonces, type SigningPolicy, type SigningView } from './payment-store.ts';
 import { GAP_KEY_PREFIX, MAX_RESERVED_COUNT, type PaymentTerms, type QueuedPayment } from './records.ts';
@@ -17,7 +18,7 @@ const MIN_VALIDITY_RATIO = 1 / 6;
 /** This many bound nonces are filled even for one payment behind them. */
 const MIN_FILLER_LIMIT = 8;
 
-const countReservationBlocks = ({ chain }: LightClient) => Math.max(Math.ceil(RESERVATION_LIFETIME_MS / chain.parameters.blockIntervalMs), MIN_RESERVATION_BLOCKS);
+const countReservationBlocks = ({ chain, latestHeader }: LightClient) => Math.max(countBlocks(chain, latestHeader.number, RESERVATION_LIFETIME_MS), MIN_RESERVATION_BLOCKS);
 
 /** Decides when the payments of one wallet are signed. */
 export class Scheduler {

@@ -3,7 +3,7 @@ import type { LightClient } from '../client/light-client.ts';
 import { Backoff, sleep, startStopwatch } from '../client/timers.ts';
 import { BucketchainError, describeError, getElement, hasErrorCode, requireCondition } from '../errors.ts';
 import type { Address } from '../protocol/address.ts';
-import { getLatestEpoch, type Chain } from '../protocol/chain.ts';
+import { countBlocks, getEpoch, getLatestEpoch, lacksAnnouncedEpoch, type Chain } from '../protocol/chain.ts';
 import { computeTransferId, deriveAddress } from '../protocol/hashes.ts';
 import type { VerifiedAccount } from '../protocol/receipt.ts';
 import { joinMemo, splitMemo } from '../protocol/reference.ts';
@@ -19,7 +19,7 @@ import type { PaymentStore } from './payment-store.ts';
 import { isSigned } from './payment.ts';
 import { PreparedNonces } from './prepared-nonces.ts';
 import { needsTransfer, type PaymentRecord, type PaymentTerms, type WalletState } from './records.ts';
-import { getPlausibleFeeLimit, hasUnconfirmedFee, requireSameTerms, requireSignableTerms } from './request.ts';
+import { getPlausibleFeeLimit, hasExcessiveFee, hasUnconfirmedFee, requireSameTerms, requireSignableTerms } from './request.ts';
 import { MIN_RESERVED_COUNT } from './reservation.ts';
 import type { Sponsor } from './sponsor.ts';
 import { isOfflineSigner, signDrafts } from './transfer-signing.ts';
@@ -93,7 +93,7 @@ export class PaymentSigner {
   estimateNumber(): bigint | undefined {
     const { chain, latestHeader } = this.options.client;
     if (!this.head || this.getHeadAgeMs() > 2 * MAX_ACCOUNT_AGE_MS) return undefined;
-    const number = this.head.number + BigInt(Math.floor(this.getHeadAgeMs() / chain.parameters.blockIntervalMs));
+    const number = this.head.number + BigInt(countBlocks(chain, this.head.number, this.getHeadAgeMs()));
     return number > latestHeader.number ? number : latestHeader.number;
   }
 
@@ -129,9 +129,12 @@ export class PaymentSigner {
     const { client, waiting } = this.options;
     let unsigned = await this.selectUnsigned(payments);
     if (unsigned.length === 0) return;
-    // An epoch that the client lacks may have lowered `min_fee`.
-    if (unsigned.some(({ fee, isFeeNamed }) => isFeeNamed && fee < client.chain.parameters.minFee)) await this.waitForAccount(signal);
-    const { minFee } = client.chain.parameters;
+    // An epoch that the client lacks may accept a fee that the known one refuses.
+    if (unsigned.some((terms) => terms.isFeeNamed && (terms.fee < this.getNextMinFee() || hasExcessiveFee(client.chain, terms)))) {
+      await this.waitForAccount(signal);
+      await client.verifier.fetchAnnouncedEpoch(signal);
+    }
+    const [{ minFee }, nextMinFee] = [client.chain.parameters, this.getNextMinFee()];
     this.checkTerms(unsigned);
     const needsBalance = unsigned.some((terms) => hasUnconfirmedFee(client.chain, terms));
     const isCacheSufficient = source === 'recent' && !needsBalance && (await this.canReuseAccount(unsigned));
@@ -140,13 +143,19 @@ export class PaymentSigner {
     const isPrepared = await this.includePreparedNonces(unsigned);
     if (await this.importSignedTransfer(signal)) unsigned = await this.selectUnsigned(unsigned);
     if (unsigned.length > 0) await this.importOtherTransfers(unsigned, signal, isPrepared);
+    // The expiry follows from the read, which a search may have outlasted.
+    while (this.head && this.getHeadAgeMs() > MAX_ACCOUNT_AGE_MS) {
+      await this.waitForAccount(signal);
+      if (unsigned.length > 0) await this.importOtherTransfers(unsigned, signal, isPrepared);
+    }
+    await client.verifier.fetchAnnouncedEpoch(signal);
     // A concurrent call's read may have failed since this one's.
     const hasBalance = source === 'required' || this.isBalanceCurrent;
     this.hasCachedNonce = isCacheSufficient || !hasBalance;
     // Another device, or a concurrent call, may have paid and so spent the funds.
     unsigned = await this.selectUnsigned(unsigned);
     // The reads may have proved an epoch with another `min_fee`.
-    if (client.chain.parameters.minFee !== minFee) this.checkTerms(unsigned);
+    if (client.chain.parameters.minFee !== minFee || this.getNextMinFee() !== nextMinFee) this.checkTerms(unsigned);
     const { version } = getLatestEpoch(client.chain);
     requireCondition(!this.options.sponsor || version >= 3 || unsigned.length === 0, 'invalid_argument', `a sponsor needs protocol version 3, the chain has version ${version}`);
     await this.requireUniqueTerms(unsigned);
@@ -180,8 +189,10 @@ export class PaymentSigner {
   }
 
   /** Returns the expiry of a transfer that stays valid for `blockCount` blocks. */
-  computeExpiry(blockCount = this.options.expiryBlocks ?? Math.max(Math.ceil(DEFAULT_EXPIRY_MS / this.options.client.chain.parameters.blockIntervalMs), MIN_DEFAULT_EXPIRY_BLOCKS)): bigint {
-    return (this.estimateNumber() ?? this.options.client.latestHeader.number) + BigInt(blockCount);
+  computeExpiry(blockCount = this.options.expiryBlocks): bigint {
+    const { chain, latestHeader } = this.options.client;
+    const number = this.estimateNumber() ?? latestHeader.number;
+    return number + BigInt(blockCount ?? Math.max(countBlocks(chain, number, DEFAULT_EXPIRY_MS), MIN_DEFAULT_EXPIRY_BLOCKS));
   }
 
   async signPayments(signal: AbortSignal, payments: PaymentTerms[], nonces: Iterator<bigint, never>, state: WalletState): Promise<PaymentRecord[]> {
@@ -222,8 +233,14 @@ export class PaymentSigner {
     const { chain } = this.options.client;
     for (const terms of payments) {
       if (!terms.isFeeNamed && (terms.needsGoingFee === true || terms.fee < chain.parameters.minFee)) terms.fee = chain.parameters.minFee;
-      requireSignableTerms(chain, terms);
+      requireSignableTerms(chain, terms, this.getNextMinFee());
     }
+  }
+
+  /** Returns the `min_fee` of the block after the latest, without that of an announced epoch. */
+  private getNextMinFee(): bigint {
+    const { chain, latestHeader } = this.options.client;
+    return getEpoch(chain, latestHeader.number + 1n).parameters.minFee;
   }
 
   /** Raises the fees of `payments` to the newest hint, up to `maxFee`. All waiting payments and their reservation or confirmation get equal shares of the spare balance. */
@@ -244,9 +261,10 @@ export class PaymentSigner {
 
   /** A transfer with an outdated nonce cannot execute, and none is signed behind it. With `isOnlyDevice`, another device may have taken its turn while the wallet was idle. */
   private async canReuseAccount(payments: PaymentTerms[]): Promise<boolean> {
-    const { store, isOnlyDevice } = this.options;
-    if (payments.some(({ allowRetry }) => allowRetry) || (isOnlyDevice && !this.isNonceConfirmed(await store.readState()))) return false;
-    return this.getHeadAgeMs() <= computeMaxAccountAgeMs(this.options.client.chain) && this.isBalanceCurrent && this.isFunded(payments);
+    const { client, store, isOnlyDevice } = this.options;
+    // Without an announced epoch, the block interval since the last read is unknown.
+    if (lacksAnnouncedEpoch(client.chain, client.latestHeader) || payments.some(({ allowRetry }) => allowRetry) || (isOnlyDevice && !this.isNonceConfirmed(await store.readState()))) return false;
+    return this.getHeadAgeMs() <= computeMaxAccountAgeMs(client.chain) && this.isBalanceCurrent && this.isFunded(payments);
   }
 
   /** Reports whether the available balance covers `payments`, `extraFee` and the other checked payments. */

@@ -34,7 +34,8 @@ async function submitTransfers(delivery: Delivery, producer: Endpoint, isFirstSu
   const uploadMs = Math.floor((1000 * JSON.stringify(body).length) / MIN_UPLOAD_RATE);
   const startMs = performance.now();
   const answer = await producer.requestJson(`/v1/transactions?${query}`, { body, signal: delivery.signal, extraTimeoutMs: waitMs + uploadMs, maxSize: MAX_RESPONSE_SIZE }).catch(async (error: unknown) => {
-    if (error instanceof EndpointError && error.serverCode && error.serverCode !== 'expired') await store.updatePayments(records, { isReceived: true });
+    // A node compares the fee with `min_fee` before it looks at the expiry.
+    if (error instanceof EndpointError && ![undefined, 'expired', 'invalid_transfer'].includes(error.serverCode)) await store.updatePayments(records, { isReceived: true });
     throw error;
   });
   const durationMs = performance.now() - startMs;

@@ -21,6 +21,7 @@ let isVirtual = true;
 /** The count of running tests, with their parents. */
 let testCount = 0;
 let testStartMs = 0;
+let maxDurationMs = MAX_TEST_DURATION_MS;
 let isAdvancing = false;
 
 /** Fires one timer in each turn of the real event loop, which is after all microtasks. */
@@ -30,7 +31,7 @@ function advanceClock(): void {
   // Without a timer the test is deadlocked, and reaches the limit.
   if (clock.countTimers() === 0) clock.tick(1);
   else clock.next();
-  assert.ok(clock.now - testStartMs <= MAX_TEST_DURATION_MS, `a test has exceeded ${MAX_TEST_DURATION_MS} ms of virtual time`);
+  assert.ok(clock.now - testStartMs <= maxDurationMs, `a test has exceeded ${maxDurationMs} ms of virtual time`);
   setRealImmediate(advanceClock);
 }
 
@@ -40,6 +41,7 @@ beforeEach(() => {
   Math.random = () => getRandom(RANDOM_BOUND) / RANDOM_BOUND;
   testCount++;
   testStartMs = clock.now;
+  maxDurationMs = MAX_TEST_DURATION_MS;
   if (!isAdvancing) setRealImmediate(advanceClock);
   isAdvancing = true;
 });
@@ -53,4 +55,12 @@ export function restoreRealClock(): void {
   if (isVirtual) clock.uninstall();
   syncBuiltinESMExports();
   isVirtual = false;
+}
+
+/** Lets the running test take `durationMs` more, and returns a signal that aborts then. */
+export function allowDuration(durationMs: number): AbortSignal {
+  maxDurationMs += durationMs;
+  const controller = new AbortController();
+  setTimeout(() => controller.abort(), durationMs);
+  return controller.signal;
 }
