@@ -59,7 +59,7 @@ type RewardOptions struct {
 // AddRewardFlags defines the flags of options.
 func AddRewardFlags(flags *pflag.FlagSet, options *RewardOptions) {
 	options.ProducerShare = flags.Uint64("producer-share", protocol.NewDefaultEpochSettings().ProducerShare, "the producers' part of the fees, of 10000")
-	flags.Var((*positiveFlag)(&options.MinCommitteeSize), "min-committee-size", "a smaller pool gets fewer buckets (3/4 of the committee size if omitted)")
+	flags.Var((*positiveFlag)(&options.MinCommitteeSize), "min-committee-size", "a smaller pool gets fewer buckets (if omitted, the lowest safe value from 3/4 of the committee size)")
 	flags.StringToStringVar(&options.PayoutAddresses, "payout-addresses", nil, "NAME=ADDRESS of each producer's rewards, separated by commas (its node key's account if omitted)")
 }
 
@@ -80,7 +80,10 @@ func NewEpochSettings(spec *protocol.Spec, epochs EpochOptions, rewards RewardOp
 	if err := SetPayoutAddresses(&settings, spec.Producers, rewards.PayoutAddresses); err != nil {
 		return nil, err
 	}
-	return &settings, spec.CheckEpochSettings(&settings)
+	if err := spec.CheckEpochSettings(&settings); err != nil || spec.IsTestNetwork {
+		return &settings, err
+	}
+	return &settings, secureMinCommitteeSize(spec, &settings, rewards.MinCommitteeSize != 0)
 }
 
 // SetPayoutAddresses applies the value of --payout-addresses to settings, which has an address for each of producers.

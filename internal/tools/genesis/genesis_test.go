@@ -1,6 +1,7 @@
 package genesis
 
 import (
+	"cmp"
 	"bytes"
 	"fmt"
 	"os"
@@ -92,6 +93,28 @@ func TestShortCaptureTimeIsRefusedOutsideTestNetworks(t *testing.T) {
 	requireError(t, checkRisks(file), "committee of 100")
 	file.Spec.IsTestNetwork = true
 	requireSuccess(t, checkRisks(file))
+}
+
+func TestMinCommitteeSizeKeepsEveryPoolSizeSafe(t *testing.T) {
+	file := &protocol.Genesis{Spec: protocol.Spec{Parameters: protocol.NewDefaultParameters(), Producers: []protocol.Producer{{Name: "producer"}}}, Hosts: []protocol.Host{{CheckerCount: 20}}}
+	spec, epochs := &file.Spec, EpochOptions{BondAmount: 1}
+	// With 150 buckets, three quarters of the committee size are 100, which would be captured in about 200 years.
+	for bucketCount, expected := range map[uint32]uint64{100: 150, 150: 131} {
+		var err error
+		spec.BucketCount = bucketCount
+		spec.Epochs, err = NewEpochSettings(spec, epochs, RewardOptions{})
+		requireSuccess(t, cmp.Or(err, checkRisks(file)))
+		if spec.Epochs.MinCommitteeSize != expected {
+			t.Errorf("the default min_committee_size of %d buckets is %d, expected %d", bucketCount, spec.Epochs.MinCommitteeSize, expected)
+		}
+	}
+	spec.Epochs.MinCommitteeSize = 100
+	requireError(t, checkRisks(file), "min_committee_size 100 permit a pool in which")
+	_, err := NewEpochSettings(spec, epochs, RewardOptions{MinCommitteeSize: 100})
+	requireError(t, err, "min_committee_size 100 permit a pool in which")
+	spec.IsTestNetwork = true
+	_, err = NewEpochSettings(spec, epochs, RewardOptions{MinCommitteeSize: 1})
+	requireSuccess(t, cmp.Or(err, checkRisks(file)))
 }
 
 func TestTooFewDrawsAreRefusedOnlyForANewChainWithValue(t *testing.T) {

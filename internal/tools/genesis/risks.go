@@ -53,14 +53,14 @@ func computeOdds(parameters *protocol.Parameters, dishonestFraction float64) (*o
 	})
 }
 
-// CheckCaptureTimeChange refuses next if its capture time is below both MinYearsToCapture and that of current.
+// CheckCaptureTimeChange refuses next if its capture time is below both MinYearsToCapture and that of current, which may be nil.
 func CheckCaptureTimeChange(current, next *protocol.Parameters) error {
-	before, currentErr := computeOdds(current, DishonestFraction)
+	before, currentErr := computeOdds(cmp.Or(current, next), DishonestFraction)
 	after, nextErr := computeOdds(next, DishonestFraction)
 	if err := cmp.Or(currentErr, nextErr); err != nil || after.YearsToCapture == nil {
 		return err
 	}
-	if years := *after.YearsToCapture; years < MinYearsToCapture && (before.YearsToCapture == nil || years < *before.YearsToCapture) {
+	if years := *after.YearsToCapture; years < MinYearsToCapture && (current == nil || before.YearsToCapture == nil || years < *before.YearsToCapture) {
 		return fmt.Errorf("an attacker with %.0f%% of the stake captures a committee of %d (%d checkers, %d buckets, %d draws) in %.3g years, expected at least %.0f; use fewer buckets",
 			100*DishonestFraction, after.CommitteeSize, next.CheckerCount, next.BucketCount, next.MaxDraws, years, MinYearsToCapture)
 	}
@@ -89,15 +89,21 @@ func checkNewDraws(spec *protocol.Spec) error {
 	return CheckDraws(&spec.Parameters)
 }
 
-// checkRisks refuses a future timestamp, and outside a test network a short capture time.
+// checkRisks refuses a future timestamp, and outside a test network a short capture time at any permitted pool size.
 func checkRisks(genesis *protocol.Genesis) error {
 	spec := &genesis.Spec
 	if spec.TimestampMS > uint64(time.Now().Add(maxTimestampLead).UnixMilli()) {
 		return fmt.Errorf("timestamp_ms is %d, more than %s ahead of this machine's clock; the chain would be halted until then", spec.TimestampMS, maxTimestampLead)
 	}
 	risk, err := ComputeCaptureRisk(genesis)
-	if err != nil || spec.IsTestNetwork || risk.YearsToCapture == nil || *risk.YearsToCapture >= MinYearsToCapture {
+	if err != nil || spec.IsTestNetwork {
 		return err
+	}
+	if risk.YearsToCapture == nil || *risk.YearsToCapture >= MinYearsToCapture {
+		if spec.Epochs == nil {
+			return nil
+		}
+		return CheckEveryPoolSize(nil, spec.NewFirstConfiguration(spec.Epochs))
 	}
 	attacker, fix := "an attacker", "add checkers, use fewer buckets"
 	if risk.StakeFraction > DishonestFraction {

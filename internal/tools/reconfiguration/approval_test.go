@@ -121,11 +121,17 @@ func TestProposalMayNotShortenTheCaptureTimeBelowTheMinimum(t *testing.T) {
 	for bucketCount, expected := range map[uint32]string{1: "", 3: "", 4: "", 5: "captures a committee of 12 "} {
 		for _, epoch := range []*protocol.Epoch{chain.GetLatestEpoch(), f.epoch} {
 			proposal := NewProposal(epoch)
-			proposal.Parameters.BucketCount, proposal.Epochs.MinCommitteeSize = bucketCount, 1
+			proposal.Parameters.BucketCount, proposal.Parameters.MinFee = bucketCount, 7
 			f.requireError(proposal.Check(epoch), expected)
 			expected = "" // f.epoch is of a test network.
 		}
 	}
+	// Neither change alters the committees of the current 60 checkers.
+	shrinking, growing := NewProposal(chain.GetLatestEpoch()), NewProposal(chain.GetLatestEpoch())
+	shrinking.Epochs.MinCommitteeSize = 1
+	f.requireError(shrinking.Check(chain.GetLatestEpoch()), "min_committee_size 1 permit a pool in which")
+	growing.Parameters.BucketCount, growing.Epochs.MinCommitteeSize = 100, 15
+	f.requireError(growing.Check(chain.GetLatestEpoch()), "bucket_count 100 and min_committee_size 15 permit a pool in which")
 	proposal := NewProposal(chain.GetLatestEpoch())
 	proposal.Parameters.MaxDraws = 1
 	f.requireError(proposal.Check(chain.GetLatestEpoch()), "with max_draws 1, 30% of silent stake halts finality")

@@ -2,6 +2,7 @@
 package reconfiguration
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -65,7 +66,7 @@ func (p *Proposal) GetConfiguration() *protocol.Configuration {
 	return configuration
 }
 
-// Check returns an error unless the proposal changes the configuration of epoch, may follow it, and keeps its committees safe.
+// Check returns an error unless the proposal changes the configuration of epoch, may follow it, and keeps its committees safe at every pool size.
 func (p *Proposal) Check(epoch *protocol.Epoch) error {
 	switch {
 	case p.ChainID != epoch.GetChainID():
@@ -84,7 +85,7 @@ func (p *Proposal) Check(epoch *protocol.Epoch) error {
 	if err := genesis.CheckDraws(&next); err != nil && (next.MaxDraws < epoch.MaxDraws || genesis.CheckDraws(&epoch.Parameters) == nil) {
 		return err
 	}
-	return genesis.CheckCaptureTimeChange(&epoch.Parameters, &next)
+	return cmp.Or(genesis.CheckCaptureTimeChange(&epoch.Parameters, &next), genesis.CheckEveryPoolSize(epoch.Configuration, p.GetConfiguration()))
 }
 
 // Change is one value that a proposal replaces.
