@@ -148,7 +148,10 @@ func TestPeersCompareNoticesOnConnecting(t *testing.T) {
 	c := newCluster(t)
 	c.network.Partition([]wire.Peer{0, 1, 2, 3, 4, 5, 6, 7, 8}, []wire.Peer{9})
 	c.submitNotices(0, c.newExit(3))
-	c.submitNotices(9, c.newExit(4))
+	err := c.nodes[9].SubmitNotices([]protocol.Notice{c.newExit(4)})
+	if refusal, _ := errors.AsType[*api.Error](err); refusal == nil || refusal.Code != api.CodeNotReady {
+		t.Errorf("the error of a disconnected node is %v, expected not_ready", err)
+	}
 	c.scheduler.RunFor(gracePeriod / repairCount / 2)
 	c.network.Heal()
 	c.requireChanges(gracePeriod/repairCount/8, sectionExiting, 3, 4)

@@ -2,6 +2,7 @@ package notices
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/ledger/epochstore"
@@ -9,7 +10,7 @@ import (
 )
 
 // SubmitNotices syncs a client's notices up to the first invalid one. It blocks, and is safe for concurrent use.
-// A refusal is an *api.Error.
+// A refusal is an *api.Error. A node without a connection to a member keeps valid notices, but does not confirm them.
 func (e *Exchange) SubmitNotices(notices []protocol.Notice) error {
 	switch result, err := e.store.addNotices(notices, true); {
 	case errors.Is(err, errNoTable):
@@ -19,8 +20,15 @@ func (e *Exchange) SubmitNotices(notices []protocol.Notice) error {
 		return err
 	case result.invalidErr != nil:
 		return describeInvalidNotice(result.epochIndex, result.invalidErr)
+	case !e.canSpreadNotices():
+		return api.NewError(api.CodeNotReady, "the notices are valid and stored, but this node is connected to no member of epoch %d; send them to another node", result.epochIndex)
 	}
 	return nil
+}
+
+// canSpreadNotices is false on a node that has left the members and been disconnected, whatever its own epochs say.
+func (e *Exchange) canSpreadNotices() bool {
+	return slices.ContainsFunc(e.Directory.GetLatestEpoch().ListPeers(), e.Network.IsConnected)
 }
 
 // VerifySubmission returns the refusal of SubmitNotices by a node that holds no notice, or nil.

@@ -68,6 +68,11 @@ func (r *Recorder) followMembers() {
 	hosts, producers := membership.MapIndexes(epoch.HostPeers, r.epoch.GetHostIndex), membership.MapIndexes(epoch.ProducerPeers, r.epoch.GetProducerIndex)
 	r.epoch, r.votedHeights = epoch, membership.Reindex(r.votedHeights, hosts, r.baseHeight)
 	r.votes.reindex(hosts)
+	for host, previous := range hosts {
+		if previous < 0 { // A report has one SealCount for all hosts, so the earlier blocks count as voted.
+			r.votes.copyHistory(host, r.seals)
+		}
+	}
 	r.voteDelays.reindex(hosts)
 	for _, counters := range []*window{r.turns, r.missedTurns, r.lateTurns, r.proposals, r.proposalDelays} {
 		counters.reindex(producers)

@@ -46,3 +46,11 @@ func (w *window) reindex(previousIndexes []int) {
 		w.snapshots[index] = membership.Reindex(snapshot, previousIndexes, 0)
 	}
 }
+
+// copyHistory gives the counter at index the history of the first counter of source, whose periods start with those of w.
+func (w *window) copyHistory(index int, source *window) {
+	w.totals[index] = source.totals[0]
+	for age, snapshot := range w.snapshots {
+		snapshot[index] = source.snapshots[age][0]
+	}
+}

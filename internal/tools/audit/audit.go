@@ -62,8 +62,8 @@ type auditor struct {
 	lists map[protocol.Hash]*protocol.InclusionList
 	// accused holds the hashes of the headers with a verified fraud proof.
 	accused map[protocol.Hash]bool
-	// unprovenVoidErr and unprovenAlarmErr make the audit incomplete, but only after every other check.
-	unprovenVoidErr, unprovenAlarmErr error
+	// unprovenVoidErr, unprovenAlarmErr and missingEpochsErr make the audit incomplete, but only after every other check.
+	unprovenVoidErr, unprovenAlarmErr, missingEpochsErr error
 }
 
 // Run audits the chain up to the latest final block. The network may keep running. Violations are in the report,
@@ -114,7 +114,7 @@ func (a *auditor) run(ctx context.Context) error {
 	a.checkSupply()
 	a.checkListedTransfers()
 	a.checkOutcomes()
-	return errors.Join(a.unprovenVoidErr, a.unprovenAlarmErr)
+	return errors.Join(a.unprovenVoidErr, a.unprovenAlarmErr, a.missingEpochsErr)
 }
 
 func (a *auditor) loadInputs(ctx context.Context) error {

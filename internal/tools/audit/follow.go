@@ -56,11 +56,6 @@ type follower struct {
 
 // Follow audits the chain as it grows, until ctx ends or the state directory fails. Findings go to the log and the metrics.
 func Follow(ctx context.Context, options FollowOptions) (err error) {
-	if options.SnapshotDirectory != "" {
-		if options.Chain, err = genesis.ExtendChain(options.SnapshotDirectory, options.Chain); err != nil {
-			return err
-		}
-	}
 	store, err := openFollowStore(options.StateDirectory, options.Chain.ID, options.Logger)
 	if err != nil {
 		return err
@@ -73,6 +68,11 @@ func Follow(ctx context.Context, options FollowOptions) (err error) {
 		err = cmp.Or(store.Close(), err)
 	}()
 	followEpochs(ctx, &options.Options)
+	if options.SnapshotDirectory != "" {
+		if err := loadSnapshotEpochs(&options); err != nil {
+			return err
+		}
+	}
 	findings := &findingSet{chain: options.Chain, store: store, logger: options.Logger, fail: stop}
 	f := newFollower(&options, findings)
 	if err := cmp.Or(findings.loadFindings(options.Metrics), f.openLedger(ctx, options.SnapshotDirectory)); err != nil {
@@ -93,6 +93,25 @@ func Follow(ctx context.Context, options FollowOptions) (err error) {
 	tasks.Go(func() { f.pollAlarms(ctx, f.newWarning(ctx, "a node claims an alarm that the audit cannot verify")) })
 	f.followBlocks(ctx)
 	return context.Cause(ctx)
+}
+
+// loadSnapshotEpochs adds the epochs that the snapshot's certificate needs. Its files lack epoch 1, so with a genesis file
+// from before a migration the endpoints supply that.
+func loadSnapshotEpochs(options *FollowOptions) error {
+	var endpoints []*client.Endpoint
+	if options.Chain.GetLatestEpoch().Index == 0 {
+		for _, url := range options.Endpoints {
+			endpoints = append(endpoints, client.NewEndpoint(url, nil))
+		}
+	}
+	return options.epochs.verifyWithEpochs(nil, endpoints, func() error {
+		extended, err := genesis.ExtendChain(options.SnapshotDirectory, options.Chain)
+		if err == nil {
+			options.epochs.adoptChain(extended)
+			_, _, err = genesis.OpenFinalState(options.SnapshotDirectory, options.Chain)
+		}
+		return err
+	})
 }
 
 func newFollower(options *FollowOptions, findings *findingSet) *follower {

@@ -24,7 +24,7 @@ func (r *streamReader) pollAlarms(ctx context.Context, onUnproven func(error)) {
 			if err != nil || status.Alarm == nil || status.ChainID != r.Chain.ID {
 				return
 			}
-			if proven := verifyAlarm(&r.Options, status.Alarm, r.accused.Contains); proven != nil {
+			if proven := r.verifyAlarm(endpoint.Endpoint, status.Alarm, r.accused.Contains); proven != nil {
 				r.findings.addFinding(proven.findingKind, checkerQuorum, proven.height, proven.description)
 			} else {
 				onUnproven(fmt.Errorf("%s: %.300q", endpoint.URL, status.Alarm.Reason))

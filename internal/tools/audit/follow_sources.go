@@ -49,12 +49,11 @@ func (s *sourceSet) discoverHosts(ctx context.Context) {
 	})
 }
 
-// checkAnswer returns err, after recording it as a finding if it proves misconduct. Bytes that do not decode prove
-// none, since a proxy may have truncated or replaced them.
+// checkAnswer returns err, after recording it as a finding if it proves misconduct.
 func (s *sourceSet) checkAnswer(endpoint *source, err error) error {
 	if conflict, isConflict := errors.AsType[*client.ConflictError](err); isConflict {
 		s.findings.addFinding(findingConflict, checkerQuorum, conflict.Second.Header.Height, conflict.Error())
-	} else if errors.Is(err, protocol.ErrInvalid) && !errors.Is(err, client.ErrBadResponse) {
+	} else if provesMisconduct(err) {
 		s.findings.addFinding(findingInvalidAnswer, endpoint.URL, 0, err.Error())
 	}
 	return err
@@ -148,7 +147,7 @@ func (s *sourceSet) readParticipation(ctx context.Context) *api.Participation {
 		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		view, err := endpoint.GetParticipation(requestContext)
 		cancel()
-		if err != nil || len(view.Hosts) > int(max(s.Chain.GetGenesisEpoch().CheckerCount, protocol.MaxPoolSize)) || len(view.Producers) != len(s.Chain.GetLatestEpoch().Producers) {
+		if err != nil || len(view.Hosts) > int(max(s.Chain.GetGenesisEpoch().CheckerCount, protocol.MaxPoolSize)) || !hasKnownProducers(s.Chain, view) {
 			continue
 		}
 		// A name becomes a label of a metric, so it must be distinct, and no free text.
@@ -162,10 +161,15 @@ func (s *sourceSet) readParticipation(ctx context.Context) *api.Participation {
 			isSeen[host.Name] = true
 			return isDropped
 		})
-		for index, producer := range s.Chain.GetLatestEpoch().Producers {
-			view.Producers[index].Name = producer.Name
-		}
 		return view
 	}
 	return &api.Participation{}
+}
+
+// hasKnownProducers reports whether view names the producers of an epoch. An endpoint reports on its current one, which is not
+// the latest while a change is announced.
+func hasKnownProducers(chain *protocol.Chain, view *api.Participation) bool {
+	return slices.ContainsFunc(chain.ListEpochs(), func(epoch *protocol.Epoch) bool {
+		return slices.EqualFunc(epoch.Producers, view.Producers, func(known protocol.Producer, served api.ProducerParticipation) bool { return known.Name == served.Name })
+	})
 }

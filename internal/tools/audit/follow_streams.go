@@ -55,24 +55,24 @@ func (r *streamReader) readStream(ctx context.Context, endpoint *source) error {
 		case "":
 			return r.readStoredRecords(ctx, endpoint)
 		case api.EventCertificate:
-			return handleEvent(event, func(served api.Certificate) error { return r.addCertificate(ctx, endpoint, served) })
+			return handleEvent(endpoint, event, func(_ *source, served api.Certificate) error { return r.addCertificate(ctx, endpoint, served) })
 		case api.EventEvidence:
-			return handleEvent(event, r.addEvidence)
+			return handleEvent(endpoint, event, r.addEvidence)
 		case api.EventFraudProof:
-			return handleEvent(event, r.addFraudProof)
+			return handleEvent(endpoint, event, r.addFraudProof)
 		case api.EventInclusionList:
-			return handleEvent(event, r.addList)
+			return handleEvent(endpoint, event, r.addList)
 		}
 		return nil
 	})
 }
 
-func handleEvent[T any](event client.Event, add func(T) error) error {
+func handleEvent[T any](endpoint *source, event client.Event, add func(*source, T) error) error {
 	var record T
 	if err := json.Unmarshal(event.Data, &record); err != nil {
 		return err
 	}
-	return add(record)
+	return add(endpoint, record)
 }
 
 // readStoredRecords reads what precedes a new stream. The certificate comes last, so that the replay starts with the lists known.
@@ -84,13 +84,13 @@ func (r *streamReader) readStoredRecords(ctx context.Context, endpoint *source) 
 		_, err = r.decodeHeader(latest.Certificate)
 	}
 	if err == nil {
-		err = readPages(ctx, endpoint.ListEvidence, func(page *api.EvidencePage) ([]api.Evidence, string) { return page.Evidence, page.NextCursor }, r.addEvidence)
+		err = readPages(ctx, endpoint, endpoint.ListEvidence, func(page *api.EvidencePage) ([]api.Evidence, string) { return page.Evidence, page.NextCursor }, r.addEvidence)
 	}
 	if err == nil {
-		err = readPages(ctx, endpoint.ListFraudProofs, func(page *api.FraudProofPage) ([]api.FraudProof, string) { return page.FraudProofs, page.NextCursor }, r.addFraudProof)
+		err = readPages(ctx, endpoint, endpoint.ListFraudProofs, func(page *api.FraudProofPage) ([]api.FraudProof, string) { return page.FraudProofs, page.NextCursor }, r.addFraudProof)
 	}
 	if err == nil {
-		err = readPages(ctx, endpoint.ListInclusionLists, func(page *api.InclusionListPage) ([]api.InclusionList, string) {
+		err = readPages(ctx, endpoint, endpoint.ListInclusionLists, func(page *api.InclusionListPage) ([]api.InclusionList, string) {
 			return page.InclusionLists, page.NextCursor
 		}, r.addList)
 	}
@@ -100,7 +100,7 @@ func (r *streamReader) readStoredRecords(ctx context.Context, endpoint *source) 
 	return r.addCertificate(ctx, endpoint, *latest)
 }
 
-func readPages[P, T any](ctx context.Context, list func(context.Context, string) (*P, error), split func(*P) ([]T, string), add func(T) error) error {
+func readPages[P, T any](ctx context.Context, endpoint *source, list func(context.Context, string) (*P, error), split func(*P) ([]T, string), add func(*source, T) error) error {
 	for cursor, isFirst := "", true; isFirst || cursor != ""; isFirst = false {
 		page, err := list(ctx, cursor)
 		if err != nil {
@@ -109,7 +109,7 @@ func readPages[P, T any](ctx context.Context, list func(context.Context, string)
 		var records []T
 		records, cursor = split(page)
 		for _, record := range records {
-			if err := add(record); err != nil {
+			if err := add(endpoint, record); err != nil {
 				return err
 			}
 		}
@@ -123,23 +123,23 @@ func (r *streamReader) addCertificate(ctx context.Context, endpoint *source, ser
 }
 
 // verifyRecord decodes encoded into record and calls accept, which verifies it, unless the same bytes have passed recently.
-func (r *streamReader) verifyRecord(encoded []byte, record protocol.Encodable, accept func() error) error {
+func (r *streamReader) verifyRecord(endpoint *source, encoded []byte, record protocol.Encodable, accept func() error) error {
 	key := sha256.Sum256(encoded)
 	if r.accepted.Contains(key) {
 		return nil
 	}
 	err := protocol.Decode(encoded, record)
 	if err == nil {
-		if err = withEpochs(&r.Options, func(protocol.Encodable) error { return accept() })(record); err == nil {
+		if err = r.epochs.verifyWithEpochs(endpoint.Endpoint, nil, accept); err == nil {
 			r.accepted.Add(key, struct{}{})
 		}
 	}
 	return err
 }
 
-func (r *streamReader) addEvidence(served api.Evidence) error {
+func (r *streamReader) addEvidence(endpoint *source, served api.Evidence) error {
 	var evidence protocol.Evidence
-	return r.verifyRecord(served.Evidence, &evidence, func() (err error) {
+	return r.verifyRecord(endpoint, served.Evidence, &evidence, func() (err error) {
 		if err = r.Chain.VerifyEvidence(&evidence); err == nil {
 			r.findings.addEvidence(&evidence)
 		}
@@ -147,12 +147,12 @@ func (r *streamReader) addEvidence(served api.Evidence) error {
 	})
 }
 
-func (r *streamReader) addFraudProof(served api.FraudProof) error {
-	if r.isSupersededProof(served.Proof) {
-		return nil
-	}
+func (r *streamReader) addFraudProof(endpoint *source, served api.FraudProof) error {
 	var proof protocol.FraudProof
-	return r.verifyRecord(served.Proof, &proof, func() error {
+	return r.verifyRecord(endpoint, served.Proof, &proof, func() error {
+		if r.isSuperseded(&proof.Header, proof.GetParent()) { // It depends on epoch 1, which may arrive between two calls.
+			return nil
+		}
 		fraud, err := r.Chain.VerifyFraudProof(&proof)
 		if err == nil {
 			r.accused.Add(proof.Header.Hash(), struct{}{})
@@ -162,12 +162,12 @@ func (r *streamReader) addFraudProof(served api.FraudProof) error {
 	})
 }
 
-func (r *streamReader) addList(served api.InclusionList) error {
+func (r *streamReader) addList(endpoint *source, served api.InclusionList) error {
 	if !r.isListNeeded(served.Deadline) {
 		return nil
 	}
 	var list protocol.InclusionList
-	return r.verifyRecord(served.List, &list, func() (err error) {
+	return r.verifyRecord(endpoint, served.List, &list, func() (err error) {
 		if err = r.Chain.VerifyInclusionList(&list); err == nil {
 			r.lists.addList(&list)
 		}

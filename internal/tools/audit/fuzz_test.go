@@ -40,16 +40,17 @@ func FuzzStreamEventsNameNoHonestMember(f *testing.F) {
 	options := &FollowOptions{Options: Options{Chain: network.Chain}, Metrics: prometheus.NewRegistry(), Logger: logger}
 	findings := &findingSet{chain: network.Chain, store: openFuzzStore(f), logger: logger}
 	requireSuccess(f, findings.loadFindings(options.Metrics))
-	reader := newFollower(options, findings)
+	followEpochs(f.Context(), &options.Options)
+	reader, endpoint := newFollower(options, findings), &source{Endpoint: client.NewEndpoint("", nil)}
 	f.Add(protocol.Encode(block.Certificate))
 	f.Add(protocol.Encode(block.BuildFraudProof(0)))
 	f.Add(protocol.Encode(&protocol.Evidence{Kind: protocol.EvidenceDoubleSeal, Headers: [2]protocol.SealedHeader{*block.Sealed, *block.Sealed}}))
 	f.Add(protocol.Encode(network.ConfirmList(network.ProposeList(0, 0, payment))))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_ = reader.addCertificate(t.Context(), &source{Endpoint: client.NewEndpoint("", nil)}, api.Certificate{Certificate: data})
-		_ = reader.addFraudProof(api.FraudProof{Proof: data})
-		_ = reader.addEvidence(api.Evidence{Evidence: data})
-		_ = reader.addList(api.InclusionList{List: data})
+		_ = reader.addCertificate(t.Context(), endpoint, api.Certificate{Certificate: data})
+		_ = reader.addFraudProof(endpoint, api.FraudProof{Proof: data})
+		_ = reader.addEvidence(endpoint, api.Evidence{Evidence: data})
+		_ = reader.addList(endpoint, api.InclusionList{List: data})
 		if len(findings.findings) > 0 {
 			t.Fatalf("findings are %+v, expected none", findings.findings)
 		}

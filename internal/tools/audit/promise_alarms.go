@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/consensus/finality"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -19,9 +20,9 @@ type provenAlarm struct {
 
 // verifyAlarm returns nil unless the evidence of served proves a violation. isAccused reports whether a verified fraud
 // proof names a header.
-func verifyAlarm(options *Options, served *api.Alarm, isAccused func(headerHash protocol.Hash) bool) *provenAlarm {
+func (a *auditor) verifyAlarm(source *client.Endpoint, served *api.Alarm, isAccused func(headerHash protocol.Hash) bool) *provenAlarm {
 	evidence, err := finality.DecodeEvidence(served)
-	if err != nil || withEpochs(options, evidence.Verify)(options.Chain) != nil {
+	if err != nil || a.epochs.verifyWithEpochs(source, nil, func() error { return evidence.Verify(a.Chain) }) != nil {
 		return nil
 	}
 	if missed := evidence.MissedDeadline; missed != nil {
@@ -46,7 +47,7 @@ func (a *auditor) checkAlarms(context.Context) error {
 		if node.status.Alarm == nil {
 			continue
 		}
-		proven := verifyAlarm(&a.Options, node.status.Alarm, func(hash protocol.Hash) bool { return a.accused[hash] })
+		proven := a.verifyAlarm(node.Endpoint, node.status.Alarm, func(hash protocol.Hash) bool { return a.accused[hash] })
 		if proven == nil {
 			a.unprovenAlarmErr = fmt.Errorf("%w: %s claims an alarm that the audit cannot verify: %.300q", ErrUnavailable, node.URL, node.status.Alarm.Reason)
 		} else if !isReported[proven.description] {

@@ -39,7 +39,7 @@ func (a *auditor) checkFraudProofs(ctx context.Context) error {
 			if a.isSupersededProof(served.Proof) {
 				continue
 			}
-			proof, err := proofs.add(served.Proof, withEpochs(&a.Options, func(proof *protocol.FraudProof) error {
+			proof, err := proofs.add(served.Proof, withEpochs(a, node, func(proof *protocol.FraudProof) error {
 				_, err := a.Chain.VerifyFraudProof(proof)
 				return err
 			}))
@@ -66,7 +66,7 @@ func (a *auditor) checkFraudProofs(ctx context.Context) error {
 	firstRetainedHeight := slices.Max(slices.AppendSeq([]uint64{0}, maps.Values(lowestHostHeights)))
 	for _, block := range voided {
 		switch hostCount := len(a.nodes) - a.producerCount; {
-		case answerCount == len(a.Endpoints) && hostCount > 0 && block.height >= firstRetainedHeight:
+		case answerCount == len(a.Endpoints) && hostCount > 0 && a.missingEpochsErr == nil && block.height >= firstRetainedHeight:
 			a.report.check(PromiseFraudProofs, isServedByChecker[block],
 				"height %d is skipped, but none of %d reachable hosts serves a fraud proof for it", block.height, hostCount)
 		case isServed[block]:
@@ -89,5 +89,5 @@ func (a *auditor) checkFraudProofs(ctx context.Context) error {
 // isSupersededProof reports a proof against a header that a migration has superseded, which nodes keep.
 func (a *auditor) isSupersededProof(encoded []byte) bool {
 	var proof protocol.FraudProof
-	return a.Chain.GetMigration() != nil && protocol.DecodeAliased(encoded, &proof) == nil && a.isSuperseded(&proof.Header)
+	return a.Chain.Epochs == nil && protocol.DecodeAliased(encoded, &proof) == nil && a.isSuperseded(&proof.Header, proof.GetParent())
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -16,14 +17,17 @@ func (a *auditor) collectLists(ctx context.Context) error {
 	var verified verifiedSet[protocol.InclusionList, *protocol.InclusionList]
 	parallel.Run(maxRequestCount, len(a.history.lists), func(index int) {
 		received := a.history.lists[index]
-		list, err := verified.add(received.List, withEpochs(&a.Options, a.Chain.VerifyInclusionList))
+		list, err := verified.add(received.List, withEpochs(a, nil, a.Chain.VerifyInclusionList))
+		if errors.Is(err, errMissingEpochs) {
+			return
+		}
 		isListed := err == nil && slices.Contains(protocol.ComputeTransferIDs(a.Chain.ID, list.Proposal.Transfers), received.ID)
 		a.report.check(PromiseInclusion, isListed, "a client accepted a list that is invalid or lacks its transfer %s", received.ID)
 	})
 	sample, _ := a.splitSample()
 	completeCount := visitPages(ctx, a, sample, (*client.Endpoint).ListInclusionLists, func(node *node, page *api.InclusionListPage) string {
 		for _, served := range page.InclusionLists {
-			_, err := verified.add(served.List, withEpochs(&a.Options, a.Chain.VerifyInclusionList))
+			_, err := verified.add(served.List, withEpochs(a, node, a.Chain.VerifyInclusionList))
 			a.checkServedData(node, "inclusion list", err)
 		}
 		return page.NextCursor

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -14,10 +15,22 @@ import (
 
 type certificateSet = verifiedSet[protocol.Certificate, *protocol.Certificate]
 
-// checkCertificate returns nil if source presents a block as final without its quorums.
-func (a *auditor) checkCertificate(source string, data []byte) *protocol.Certificate {
-	certificate, err := a.certificates.add(data, withEpochs(&a.Options, a.Chain.VerifyCertificate))
-	a.report.check(PromiseQuorums, err == nil, "%s presents an invalid certificate: %v", source, err)
+// verifyCertificate takes a certificate from source, which is nil for a history.
+func (a *auditor) verifyCertificate(source *node, data []byte) (*protocol.Certificate, error) {
+	return a.certificates.add(data, func(certificate *protocol.Certificate) error {
+		if err := a.Chain.VerifyCertificate(certificate); !errors.Is(err, protocol.ErrUnknownEpoch) {
+			return err
+		}
+		return withEpochs(a, source, a.Chain.VerifyCertificate)(certificate)
+	})
+}
+
+// checkCertificate returns nil if source presents a block as final without its quorums, or its epoch is missing.
+func (a *auditor) checkCertificate(source *node, sourceName string, data []byte) *protocol.Certificate {
+	certificate, err := a.verifyCertificate(source, data)
+	if !errors.Is(err, errMissingEpochs) {
+		a.report.check(PromiseQuorums, err == nil, "%s presents an invalid certificate: %v", sourceName, err)
+	}
 	return certificate
 }
 
@@ -32,7 +45,7 @@ func (a *auditor) fetchCertificate(ctx context.Context, node *node, number uint6
 	if err != nil {
 		return nil
 	}
-	certificate := a.checkCertificate(node.URL, served.Certificate)
+	certificate := a.checkCertificate(node, node.URL, served.Certificate)
 	if certificate != nil {
 		header := &certificate.Header
 		isConsistent := served.Hash == header.Hash() && served.Number == header.Number && (number == 0 || number == header.Number)
@@ -43,7 +56,8 @@ func (a *auditor) fetchCertificate(ctx context.Context, node *node, number uint6
 }
 
 // findFinalNumber returns the highest number that a node proves. Nodes get time to reach what clients and statuses claim.
-func (a *auditor) findFinalNumber(ctx context.Context) (finalNumber uint64) {
+// It fails if a missing epoch may be the reason that they do not.
+func (a *auditor) findFinalNumber(ctx context.Context) (finalNumber uint64, _ error) {
 	claimedNumber, nodes := a.history.lastNumber, a.nodes
 	for _, node := range a.nodes {
 		claimedNumber = max(claimedNumber, node.status.FinalNumber)
@@ -57,16 +71,23 @@ func (a *auditor) findFinalNumber(ctx context.Context) (finalNumber uint64) {
 		nodes, _ = a.splitSample()
 		return finalNumber >= claimedNumber
 	})
-	return finalNumber
+	err := a.missingEpochsErr
+	if a.missingEpochsErr = nil; finalNumber >= claimedNumber {
+		err = nil
+	}
+	return finalNumber, err
 }
 
 // collectCertificates verifies the certificates of the nodes and the histories, and sets the final chain.
 func (a *auditor) collectCertificates(ctx context.Context) error {
-	finalNumber := a.findFinalNumber(ctx)
+	finalNumber, err := a.findFinalNumber(ctx)
+	if err != nil {
+		return err
+	}
 	if a.report.FinalNumber = finalNumber; finalNumber == 0 {
 		return fmt.Errorf("%w: no node proves a final block", ErrUnavailable)
 	}
-	parallel.Run(maxRequestCount, len(a.history.certificates), func(index int) { a.checkCertificate("a history", a.history.certificates[index]) })
+	parallel.Run(maxRequestCount, len(a.history.certificates), func(index int) { a.checkCertificate(nil, "a history", a.history.certificates[index]) })
 	a.final, a.finalHashes = make([]*protocol.Certificate, finalNumber+1), make([]protocol.Hash, finalNumber+1)
 	a.final[0] = a.Chain.GenesisCertificate()
 	parallel.Run(maxRequestCount/4, int(finalNumber), func(index int) {

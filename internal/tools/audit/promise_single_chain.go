@@ -24,7 +24,7 @@ func (a *auditor) checkSingleChain(context.Context) error {
 		}
 	}
 	for _, data := range a.history.certificates {
-		if certificate, err := a.certificates.add(data, withEpochs(&a.Options, a.Chain.VerifyCertificate)); err == nil {
+		if certificate, err := a.verifyCertificate(nil, data); err == nil {
 			a.report.check(PromiseSingleChain, certificate.Header.Number <= finalNumber,
 				"a client saw number %d final, but the nodes' chain ends at number %d", certificate.Header.Number, finalNumber)
 		}

@@ -25,7 +25,7 @@ func (a *auditor) replayBlock(block *fetchedBlock) {
 	header, number := &block.Header, block.Header.Number
 	a.report.check(PromiseValidBlocks, block.statelessErr == nil, "number %d: %v", number, block.statelessErr)
 	// The API serves no unconfirmed list, so the listed prefix is known only by its largest length.
-	maxListedCount := a.Chain.GetEpoch(number).GetListSetLimit() * a.Chain.GetEpoch(number).GetListLengthLimit()
+	maxListedCount := getMaxListedCount(a.Chain, number)
 	if header.ResolvedListsHash == protocol.ListSet(nil).Hash() {
 		maxListedCount = 0
 	}
@@ -55,6 +55,16 @@ func (a *auditor) replayBlock(block *fetchedBlock) {
 	a.report.TransactionCount += len(block.Transfers)
 	a.checkStateRoot(number, header.StateRoot)
 	a.checkBalances(balancesAfterBlock)
+}
+
+// getMaxListedCount bounds the listed transfers of the block with number. A list keeps the limits of its own epoch until its deadline.
+func getMaxListedCount(chain *protocol.Chain, number uint64) int {
+	epochs, index := chain.ListEpochs(), chain.GetEpoch(number).Index
+	setLimit, lengthLimit := epochs[index].GetListSetLimit(), epochs[index].GetListLengthLimit()
+	for ; index > 0 && number <= epochs[index].FirstNumber+epochs[index-1].GetListWindow()+protocol.ListDeadlineOffset; index-- {
+		setLimit, lengthLimit = max(setLimit, epochs[index-1].GetListSetLimit()), max(lengthLimit, epochs[index-1].GetListLengthLimit())
+	}
+	return setLimit * lengthLimit
 }
 
 // checkPayouts checks that an epoch's first block starts with the payouts of its record, and that no other transaction is

@@ -117,7 +117,7 @@ func (a *auditor) collectEvidence(ctx context.Context) map[uint64][]*protocol.Ev
 	sample, _ := a.splitSample()
 	visitPages(ctx, a, sample, (*client.Endpoint).ListEvidence, func(node *node, page *api.EvidencePage) string {
 		for _, served := range page.Evidence {
-			_, err := verified.add(served.Evidence, withEpochs(&a.Options, a.Chain.VerifyEvidence))
+			_, err := verified.add(served.Evidence, withEpochs(a, node, a.Chain.VerifyEvidence))
 			a.checkServedData(node, "evidence", err)
 		}
 		return page.NextCursor
@@ -136,10 +136,13 @@ func (a *auditor) getHeightEpoch(height uint64) *protocol.Epoch {
 	return a.Chain.GetEpoch(uint64(sort.Search(len(a.final), func(number int) bool { return a.final[number].Header.Height >= height })))
 }
 
-// isSuperseded reports a header of an earlier version above the last block before a migration. Its signatures bind nobody.
-func (a *auditor) isSuperseded(header *protocol.Header) bool {
-	migration := a.Chain.GetMigration()
-	return migration != nil && !header.IsVersion3 && header.Height > migration.Last.Header.Height
+// isSuperseded is Chain.IsSuperseded, also for a genesis file from before the migration. There, epoch 1 gives the last number
+// of the earlier version, and the audited chain gives its height. parent is nil if it is unknown.
+func (a *auditor) isSuperseded(header, parent *protocol.Header) bool {
+	if header.IsVersion3 || a.Chain.Epochs != nil {
+		return false
+	}
+	return a.Chain.IsSuperseded(header, parent) || a.getHeightEpoch(header.Height).Index > 0 || a.Chain.GetEpoch(protocol.GetClaimedNumber(header, parent)).Index > 0
 }
 
 // fetchVotes adds what nodes serve for height to statements, and reports whether that includes a vote.
@@ -157,7 +160,7 @@ func (a *auditor) fetchVotes(ctx context.Context, nodes []*node, height uint64, 
 		}
 		for _, block := range served.Blocks {
 			var sealed protocol.SealedHeader
-			if protocol.Decode(block.SealedHeader, &sealed) != nil || sealed.Header.Height != height || a.isSuperseded(&sealed.Header) {
+			if protocol.Decode(block.SealedHeader, &sealed) != nil || sealed.Header.Height != height || a.isSuperseded(&sealed.Header, nil) {
 				continue
 			}
 			header := a.identifyHeader(&sealed.Header)

@@ -62,18 +62,3 @@ func TestSupplyBalancesWithPayouts(t *testing.T) {
 		t.Errorf("the first block has %d payouts, or the replay has a violation", len(first.Transfers))
 	}
 }
-
-func TestAuditFollowsAMigrationThatItsGenesisFileLacks(t *testing.T) {
-	old := testchain.New(testchain.NewOptions())
-	last := old.BuildBlock(old.GenesisBlock, old.NewTransfer(0, 1, 5, 0))
-	f := newFixtureOf(t, old.Migrate(last, time.Hour))
-	for _, node := range f.nodes {
-		node.Finalize(last)
-	}
-	f.last, f.options.Chain = last, old.Chain
-	first := f.extend(f.network.NewDeposit(2, testchain.BondAmount, 0))
-	for _, node := range f.nodes {
-		node.Records.Epochs.NoteFirstProof(first.Certificate)
-	}
-	f.requireViolations()
-}

@@ -58,7 +58,7 @@ func newFraudVerifyCommand() *cobra.Command {
 		proofs := make([]api.FraudProof, len(encodings))
 		for index, encoded := range encodings {
 			proofs[index], err = client.VerifyFraudProof(chain, encoded)
-			if errors.Is(err, protocol.ErrUnknownEpoch) {
+			for errors.Is(err, protocol.ErrUnknownEpoch) {
 				if chain, err = network.fetchEpochs(command.Context(), chain); err != nil {
 					return fmt.Errorf("%s: proof %d names a later epoch than %d: %w", arguments[0], index+1, chain.GetLatestEpoch().Index, err)
 				}

@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"testing"
+	"time"
 
 	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
@@ -56,6 +57,30 @@ func TestFraudVerifyAcceptsOnlyProofsOfFraud(t *testing.T) {
 			t.Errorf("file %d printed %q", index, stdout)
 		}
 	}
+}
+
+func TestFraudVerifyPassesOverAnEndpointThatLacksTheEpoch(t *testing.T) {
+	options := testapi.NewOptions()
+	options.EpochDuration = 4 * time.Second
+	history := testchain.NewHistory(options)
+	history.SkipToNextEpoch()
+	history.SkipToNextEpoch()
+	invalid := history.BuildEditedBlock(history.GetHead(), testchain.Edits{Accounts: func(_ int, accounts testchain.Accounts) {
+		accounts[testchain.GetAddress(77).TrieKey()] = trie.Account{Balance: 1}
+	}})
+	f := startFixture(t, history.First)
+	serveEpochs := func(lastIndex int) testapi.Behavior {
+		return testapi.EditResponse(func(page *api.EpochPage) {
+			for _, proof := range history.Proofs[2 : lastIndex+1] {
+				page.Epochs = append(page.Epochs, api.NewEpoch(proof))
+			}
+		})
+	}
+	arguments := buildArguments("fraud verify", f.networkFlags, f.writeFile("proof", protocol.Encode(invalid.BuildFraudProof(0))))
+	testapi.SetBehavior(serveEpochs(2), f.Producers...)
+	f.requireFailure("names a later epoch than 2", arguments)
+	testapi.SetBehavior(serveEpochs(3), f.Hosts...)
+	f.requireOutput(arguments)
 }
 
 func TestFraudListKeepsOnlyVerifiedProofs(t *testing.T) {
