@@ -53,3 +53,15 @@ test('known bug: a queued retry ends as the older failure of another device', as
   assert.equal((await restarted.send(request)).state, 'final');
   expectFailure(() => assert.equal(resumed?.state, 'final'));
 });
+
+test('known bug: a new key stays queued if a restored phone with a pruned history is offline at its first read', async () => {
+  const network = new MockNetwork();
+  await (await openWallet(network)).send(REQUEST);
+  network.setProducerBehavior(({ path }) => (HISTORY_PATH.test(path) ? buildTransactionList([], undefined, 2) : undefined));
+  const connection = createConnection(network);
+  const wallet = await openWallet(network, { fetch: connection.fetch });
+  connection.isOnline = false;
+  const { state } = await wallet.send({ ...REQUEST, idempotencyKey: 'order-2', isNewKey: true }, { timeoutMs: 10_000, onUpdate: () => (connection.isOnline = true) });
+  assert.ok(connection.isOnline);
+  expectFailure(() => assert.equal(state, 'final'));
+});

@@ -1,7 +1,7 @@
 // Fees and expiries follow the epoch that decides, also on a phone that was away.
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { MemoryStorage, Wallet } from '../src/index.ts';
+import { buildPayment, MemoryStorage, Wallet } from '../src/index.ts';
 import { buildRefusal, MockNetwork } from './support/mock-network.ts';
 import { getTestSigner, TestChain, type TestChainOptions } from './support/test-chain.ts';
 import { createConnection, REQUEST } from './support/wallets.ts';
@@ -47,6 +47,14 @@ for (const blockIntervalMs of [100, 1250]) {
     assert.ok(Math.abs(lifetimeMs - 120_000) <= blockIntervalMs, `the transfer expires after ${lifetimeMs} ms`);
   });
 }
+
+test('a built payment lasts 12 hours at an interval that the phone has missed', async () => {
+  const { network, storage } = await openIdleWallet({ blockIntervalMs: 1000 });
+  network.addEpoch({ parameters: { blockIntervalMs: 100 } });
+  const { number } = network.addBlock().certificate.header;
+  const { prepared } = await buildPayment(await network.openClient({ storage }), getTestSigner(0).publicKey, REQUEST);
+  assert.equal(prepared?.transfer.expiry, number + 432_000n);
+});
 
 test('a transfer that no node received before a rise of min_fee is signed again', async () => {
   const { network, connection, openWallet, wallet } = await openIdleWallet({ minFee: 1n, blockIntervalMs: 5000 });

@@ -102,7 +102,7 @@ export interface BuildOptions extends Pick<WalletOptions, 'sponsor' | 'expiryBlo
  * While that transfer can execute, the storage signs or builds the key at no other nonce, and throws `already_prepared`.
  */
 export async function buildPayment(client: LightClient, publicKey: Hex, request: RequestOrInvoice, options: BuildOptions = {}): Promise<{ prepared: PreparedPayment; existing?: undefined } | { prepared?: undefined; existing: Payment }> {
-  const { after, expiryBlocks = Math.floor(DEFAULT_EXPIRY_MS / client.chain.parameters.blockIntervalMs) } = options;
+  const { after } = options;
   const [chainId, senderKey, idempotencyKey] = [client.chain.id, parseHash(publicKey, 'publicKey'), getIdempotencyKey(request)];
   const isOtherPayment = !after || (after.chainId === chainId && after.transfer.senderKey === senderKey && canonicalizeText(after.idempotencyKey) !== canonicalizeText(idempotencyKey));
   requireCondition(isOtherPayment, 'invalid_argument', 'after is not another payment of this account and chain');
@@ -112,13 +112,14 @@ export async function buildPayment(client: LightClient, publicKey: Hex, request:
     publicKey: senderKey,
     idempotencyKey,
     minNonce,
+    defaultLifetimeMs: DEFAULT_EXPIRY_MS,
     signMessage: () => Promise.reject(createOfflineError()),
     replaceDraft(draft) {
       throw hasReference(draft, idempotencyKey) ? Object.assign(built, { draft }) : createOfflineError();
     },
   };
   try {
-    return { existing: await sendWithoutQueueing(new Wallet(client, signer, { ...options, expiryBlocks }), request, options) };
+    return { existing: await sendWithoutQueueing(new Wallet(client, signer, options), request, options) };
   } catch (error) {
     if (error !== built || !built.draft) throw error;
     const transfer = { ...built.draft, nonce: minNonce > built.draft.nonce ? minNonce : built.draft.nonce, signature: new Uint8Array(64) };

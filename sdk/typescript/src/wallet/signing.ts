@@ -190,9 +190,9 @@ export class PaymentSigner {
 
   /** Returns the expiry of a transfer that stays valid for `blockCount` blocks. */
   computeExpiry(blockCount = this.options.expiryBlocks): bigint {
-    const { chain, latestHeader } = this.options.client;
-    const number = this.estimateNumber() ?? latestHeader.number;
-    return number + BigInt(blockCount ?? Math.max(countBlocks(chain, number, DEFAULT_EXPIRY_MS), MIN_DEFAULT_EXPIRY_BLOCKS));
+    const { client: { chain, latestHeader }, signer } = this.options;
+    const [number, lifetimeMs = DEFAULT_EXPIRY_MS] = [this.estimateNumber() ?? latestHeader.number, isOfflineSigner(signer) ? signer.defaultLifetimeMs : undefined];
+    return number + BigInt(blockCount ?? Math.max(countBlocks(chain, number, lifetimeMs), MIN_DEFAULT_EXPIRY_BLOCKS));
   }
 
   async signPayments(signal: AbortSignal, payments: PaymentTerms[], nonces: Iterator<bigint, never>, state: WalletState): Promise<PaymentRecord[]> {

@@ -17,6 +17,8 @@ export interface OfflineSigner extends Signer {
   readonly signedTransfer?: Transfer;
   /** The least nonce of a transfer that is being built. */
   readonly minNonce?: bigint;
+  /** Replaces the wallet's default lifetime of a transfer. */
+  readonly defaultLifetimeMs?: number;
   /** Returns the transfer to send in place of `draft`, or throws. `account` is the sender's last proven state. */
   replaceDraft(draft: UnsignedTransfer, account: VerifiedAccount | undefined): UnsignedTransfer;
 }
