@@ -13,4 +13,4 @@ A host has no accounts. It serves a list that it has for the transfer, and other
 
 **Cost.** During the lead before a fall, a fee between the two values gets 503 in place of 422.
 
-**Test.** `TestEveryParameterRisesAndFallsUnderLoadWithLists`.
+**Tests.** `TestEveryParameterRisesAndFallsUnderLoadWithLists` and `TestLowFeeIsRefusedForGoodOnlyIfNoLaterBlockAcceptsIt`.

@@ -18,4 +18,4 @@ An independent test of recovery let producers misbehave above a migration's last
 
 **Cost.** A migrated node reads its accusations twice at a start. The misbehavior above the last block is no longer on record.
 
-**Tests.** `TestMigrationDropsOnlyTheAccusationsOfSupersededHeaders` and `TestProofOfASupersededHeaderIsIgnoredAndMutesNobody`.
+**Tests.** `TestMigrationDropsOnlyTheAccusationsOfSupersededHeaders` and `TestAccusationOfASupersededHeaderIsIgnoredAndMutesNobody`.

@@ -90,19 +90,18 @@ func TestVerifiedVoteOutsideThePoolOfAFalseNumberIsIgnored(t *testing.T) {
 	}
 }
 
-func TestProofOfASupersededHeaderIsIgnoredAndMutesNobody(t *testing.T) {
+func TestAccusationOfASupersededHeaderIsIgnoredAndMutesNobody(t *testing.T) {
 	c, last := newCluster(t, 1, 10), keys.BuildBlock(keys.GenesisBlock)
-	proof := keys.BuildEditedBlock(last, testchain.Edits{PayloadBytes: func(int, []byte) []byte { return make([]byte, 10) }}).BuildFraudProof(0)
-	if _, err := c.nodes[1].SubmitFraudProof(proof); err != nil {
-		t.Fatal(err)
-	}
+	invalid := keys.BuildEditedBlock(last, testchain.Edits{PayloadBytes: func(int, []byte) []byte { return make([]byte, 10) }})
+	evidence := &protocol.Evidence{Kind: protocol.EvidenceDoubleSeal, Headers: [2]protocol.SealedHeader{*invalid.Sealed, *keys.BuildBlock(last).Sealed}}
 	c.cutPower(0)
 	c.chain = keys.Migrate(last, time.Hour).Chain
-	migrated := c.startNode(0, storage.NewMemoryDatabase())
-	c.scheduler.RunFor(time.Minute)
-	for peer := range wire.Peer(len(c.nodes)) {
-		if count := countRecords(migrated, wire.KindSealedFraud); count != 0 || migrated.isMuted(peer) {
-			t.Fatalf("the node has %d proofs, and isMuted(%d) is %t, expected 0 and false", count, peer, migrated.isMuted(peer))
-		}
+	node, sender := c.startNode(0, storage.NewMemoryDatabase()), wire.Peer(1)
+	node.options.IsEpochKnown = func(uint64) bool { return true }
+	node.HandleMessage(sender, NewFraudProofMessage(invalid.BuildFraudProof(0)))
+	node.HandleMessage(sender, NewEvidenceMessage(c.chain, evidence))
+	c.scheduler.RunFor(time.Second)
+	if count := countRecords(node, wire.KindSealedFraud, wire.KindDoubleSeal); count != 0 || node.isMuted(sender) {
+		t.Fatalf("the node has %d accusations, and isMuted is %t, expected 0 and false", count, node.isMuted(sender))
 	}
 }

@@ -105,6 +105,17 @@ func TestEverySelectionExecutesAndEveryExecutableTransferIsSelected(t *testing.T
 	}
 }
 
+func TestCreditFundsNoTransferThatSpendsASponsorsFees(t *testing.T) {
+	const sponsor = 1
+	c, own, credit := newChain(NewConfig(100), 4), makeTransfer(sponsor, 0, 0), makeTransfer(2, sponsor, 0)
+	c.setAccount(sponsor, 100, 0)
+	own.Amount, own.Fee, credit.Amount = 50, 150, 100
+	for _, transfer := range []protocol.Transfer{own, credit, makeSponsoredTransfer(3, sponsor, 0, 100)} {
+		requireError(t, c.submit(transfer), nil)
+	}
+	requireCount(t, "selected transfers", len(c.executeBlock(t, c.pool, newVersion3Network().Chain.GetEpoch(1), 100, nil)), 2)
+}
+
 func TestTransfersThatOnlyBlocksInFlightCanExecuteRaiseNoFee(t *testing.T) {
 	const senderCount, fee = 90, 1000
 	for expiry, expected := range map[uint64]uint64{2: 1, 3: 1024} {
