@@ -12,4 +12,4 @@ Independent tests of configuration changes found the first three, and reading th
 
 A run of `bench` that has signed its transfers before an announcement still pays the earlier fee.
 
-**Tests.** `TestEveryParameterRisesAndFallsUnderLoadWithLists`, `TestPoolFollowsANewConfig`, `TestFeedTimeoutFallsWithTheIntervalAndNotWithItsAnnouncement` and `TestBenchPaysARaisedMinFee`.
+**Tests.** `TestEveryParameterRisesAndFallsUnderLoadWithLists`, `TestAgeLimitFollowsTheLongerIntervalOfTheHeadAndItsChild`, whose predecessor never advanced the head and so expected the fault, `TestPoolFollowsANewConfig`, `TestFeedTimeoutFallsWithTheIntervalAndNotWithItsAnnouncement` and `TestBenchPaysARaisedMinFee`.
