@@ -35,6 +35,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not voting."
           description: "Its /v1/status gives the reason."
+      - alert: BucketchainBackupExpiring
+        # A ready gateway has a copy of the state.
+        expr: >-
+          min(bucketchain_producer_backup_age_seconds) > 0.75 * quantile(0.5, bucketchain_checker_bucket_retention_seconds)
+          unless on () (bucketchain_node_ready == 1 and on (instance) bucketchain_node_info{role="gateway"})
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The newest backup is {{ $value | humanizeDuration }} old, and the hosts will soon delete the buckets that it needs."
+          description: "Run 'producer backup'. See 'Backups' in docs/operations.md."
       - alert: BucketchainEpochOverdue
         expr: bucketchain_producer_epoch_overdue_ratio > 0.5 or bucketchain_checker_epoch_overdue_ratio > 0.5 or bucketchain_gateway_epoch_overdue_ratio > 0.5
         for: 2m

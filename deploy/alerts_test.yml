@@ -143,3 +143,17 @@ tests:
           - {labels: '{alertname="BucketchainAuditBehind", instance="unreachable"}', value: 1}
           - {labels: '{alertname="BucketchainAuditBehind", instance="slow"}', value: 1}
           - {labels: '{alertname="BucketchainAuditNotReplaying", instance="pruned"}', value: 1}
+  - name: a backup alerts before it expires, unless a gateway is ready
+    interval: 1m
+    input_series:
+      - {series: 'bucketchain_producer_backup_age_seconds{instance="a"}', values: 0+60x120}
+      - {series: 'bucketchain_producer_backup_age_seconds{instance="b"}', values: 90000+60x120}
+      - {series: 'bucketchain_checker_bucket_retention_seconds{instance="h"}', values: 7200x120}
+      - {series: 'bucketchain_node_info{instance="g", role="gateway"}', values: 1x120}
+      - {series: 'bucketchain_node_ready{instance="g"}', values: _x100 1x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 89m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 95m
+        exp_samples: [{labels: '{alertname="BucketchainBackupExpiring"}', value: 1}]
+      - {expr: ALERTS, eval_time: 110m, exp_samples: []}

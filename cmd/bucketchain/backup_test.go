@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -58,7 +59,17 @@ func checkOnlyABackupRecovers(t *testing.T, directory string, producer devnet.No
 	buildCommand := func(name, backupName string) []string {
 		return append([]string{"producer", name, "--dir", filepath.Join(directory, backupName), "--data-dir", producer.DataDirectory}, producer.Command[2:]...)
 	}
+	getBackupAge := func() (seconds float64) {
+		_, line, _ := strings.Cut(waitForMetric(t, producer.APIURL, "bucketchain_producer_backup_age_seconds"), "\nbucketchain_producer_backup_age_seconds ")
+		_, err := fmt.Sscan(line, &seconds)
+		requireSuccess(t, err)
+		return seconds
+	}
+	genesisAge, startTime := getBackupAge(), time.Now()
 	runBinary(t, buildCommand("backup", "backup")...)
+	if age := getBackupAge(); age >= genesisAge/2+time.Since(startTime).Seconds()+1 {
+		t.Errorf("the backup's age is %.1f s, and that of the genesis was %.1f s", age, genesisAge)
+	}
 	if inputs := readFile(t, filepath.Join(directory, "backup", "next-inputs.json")); !strings.Contains(inputs, "parent_certificate") {
 		t.Errorf("the backup lacks the certificate that the next block names: %s", inputs)
 	}

@@ -26,6 +26,7 @@ func (h *Host) handleCertificate(certificate *protocol.Certificate, isNewHead bo
 		h.relay.Homes.HandleHead(certificate)
 		h.observer.HandleCertificate(certificate)
 		h.voter.HandleFinal(header.Number)
+		h.restorer.HandleHead(header.Number)
 		h.closeDecidedBlocks()
 	}
 	h.lists.HandleCertificate(certificate)
@@ -72,9 +73,13 @@ func (h *Host) handleAlarm(reason string) {
 	h.publishStatus()
 }
 
+func (h *Host) isHeadOverdue() bool {
+	return h.health.GetTimeSinceHead() >= h.environment.GetCurrentEpoch().BlockInterval()+pollInterval
+}
+
 // pollFinality asks for certificates that are overdue: a producer after a vote, and any node after a block interval.
 func (h *Host) pollFinality() {
-	e, isHeadOverdue := h.environment, h.health.GetTimeSinceHead() >= h.environment.GetCurrentEpoch().BlockInterval()+pollInterval
+	e, isHeadOverdue := h.environment, h.isHeadOverdue()
 	if e.Loop.Elapsed() < h.nextPollTime || !isHeadOverdue && !h.voter.HasOverdueVote(pollInterval) {
 		return
 	}

@@ -63,6 +63,7 @@ type Host struct {
 	listBacklog *listBacklog
 	buckets     *bucketstore.Server
 	writer      *bucketstore.Writer
+	restorer    *bucketstore.Restorer
 	voter       *voting.Voter
 	blocks      *blocks.Table
 	recovery    *recovery.Guard
@@ -124,6 +125,9 @@ func New(options Options) (*Host, error) {
 		return nil, err
 	}
 	e.SetFinalNumber(h.finality.GetHead().Header.Number)
+	if h.restorer, err = bucketstore.NewRestorer(e, store, options.Records, func(certificate *protocol.Certificate) { h.finality.AcceptCertificate(certificate, nil) }); err != nil {
+		return nil, err
+	}
 	h.createComponents(store)
 	h.handleSyncedHead(h.finality.GetHead())
 	h.registerMetrics()
@@ -259,6 +263,9 @@ func (h *Host) tick() {
 	h.blocks.Tick()
 	h.pollFinality()
 	h.lists.Tick()
+	if !h.isHeadOverdue() { // A host that is cut off would conclude that no peer has its buckets.
+		h.restorer.Tick(&h.finality.GetHead().Header, h.voter.GetVotedNumber())
+	}
 	h.advance()
 	h.writer.Tick()
 }
@@ -290,7 +297,7 @@ func (h *Host) HandleMessage(sender wire.Peer, message wire.Message) {
 }
 
 func (h *Host) routeMessage(sender wire.Peer, message wire.Message) {
-	if h.fatalErr != nil || h.attachment.HandleMessage(sender, message) || h.relay.HandleMessage(sender, message) ||
+	if h.fatalErr != nil || h.restorer.HandleMessage(sender, message) || h.attachment.HandleMessage(sender, message) || h.relay.HandleMessage(sender, message) ||
 		h.gossip.HandleMessage(sender, message) || h.lists.HandleMessage(sender, message) ||
 		h.environment.HandleSumMessage(sender, message) || h.surveyor.HandleMessage(sender, message) || h.epochs.HandleMessage(sender, message) || h.notices.HandleMessage(sender, message) {
 		return

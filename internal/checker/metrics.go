@@ -27,5 +27,6 @@ func (h *Host) registerMetrics() {
 	addFlag("recovering", "1 while the host may not sign after a start.", func(s *statusSnapshot) bool { return s.isRecovering })
 	addFlag("alarm", "1 if the host has proof that the stake assumption failed.", func(s *statusSnapshot) bool { return s.hasAlarm })
 	e.AddGauge("finality_age_seconds", "Time since this host learned a new final block, or started.", func() float64 { return h.health.GetTimeSinceHead().Seconds() })
+	e.AddGauge("bucket_retention_seconds", "How long this host keeps buckets, within bucket_store_mib at the recent rate.", func() float64 { return h.buckets.Store.GetExpectedRetention().Seconds() })
 	e.AddGauge("list_backlog", "Submitted transfers that await an inclusion list.", func() float64 { return float64(h.lists.CountUnlisted()) })
 }

@@ -45,7 +45,7 @@ func (h *Host) getNotReadyReason(height uint64) string {
 	case h.recovery.IsRecovering():
 		return h.recovery.GetNotReadyReason()
 	}
-	return cmp.Or(h.recovery.DescribeMissingLimitCopies(), h.voter.GetNotReadyReason(height), h.gossip.GetNotReadyReason(), h.describeMissingVotes())
+	return cmp.Or(h.recovery.DescribeMissingLimitCopies(), h.voter.GetNotReadyReason(height), h.gossip.GetNotReadyReason(), h.describeMissingVotes(), h.restorer.GetNotReadyReason())
 }
 
 // describeMissingVotes returns "" if the host has voted on one of the final blocks of the last stall timeout, or on a later one.

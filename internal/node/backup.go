@@ -6,19 +6,25 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/state"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
+	"github.com/sitarapay/bucketchain/internal/platform/storage"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -30,6 +36,8 @@ const (
 	certificateHeader = "Bucketchain-Certificate"
 	// staleHeader holds the reason for which the state may not be the latest.
 	staleHeader = "Bucketchain-Stale"
+	// lastBackupKey is the database key of the block timestamp of the newest backup.
+	lastBackupKey = "last-backup"
 	// backupTimeout bounds a request, and so the time for which a backup keeps a snapshot open.
 	backupTimeout = 10 * time.Minute
 )
@@ -88,9 +96,40 @@ func (p *process) openBackupServer(chainLedger *ledger.Ledger, checkCurrent func
 			_, _ = durablefile.JSON{Value: history}.WriteTo(writer)
 		}
 	})
+	recordBackup, err := p.trackBackups()
+	if err != nil {
+		return nil, err
+	}
+	routes.HandleFunc(path+"/saved/{timestamp}", recordBackup)
 	url := strings.NewReader("http://" + listener.Addr().String() + path)
 	return func(ctx context.Context) error { return serveRoutes(ctx, listener, routes) },
 		durablefile.Replace(p.directory.GetPath(backupURLFileName), durablefile.Private, url)
+}
+
+// trackBackups exports the age of the newest backup, and returns the handler with which BackUpState reports one.
+func (p *process) trackBackups() (http.HandlerFunc, error) {
+	var timestampMS atomic.Uint64
+	stored, err := p.database.Get([]byte(lastBackupKey))
+	if timestampMS.Store(p.Chain.TimestampMS); len(stored) == 8 {
+		timestampMS.Store(binary.BigEndian.Uint64(stored))
+	}
+	if p.role == api.RoleProducer {
+		p.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "bucketchain_producer_backup_age_seconds", Help: "Time from the block of this producer's newest backup, or else the genesis, to the latest final block.",
+		}, func() float64 {
+			return max(0, float64(p.records.GetLatestCertificate().Header.TimestampMS)-float64(timestampMS.Load())) / 1000
+		}))
+	}
+	return func(writer http.ResponseWriter, request *http.Request) {
+		saved, err := strconv.ParseUint(request.PathValue("timestamp"), 10, 64)
+		if err == nil {
+			timestampMS.Store(saved)
+			err = p.database.Write(storage.Entry{Key: []byte(lastBackupKey), Value: binary.BigEndian.AppendUint64(nil, saved)})
+		}
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+		}
+	}, err
 }
 
 // BackUpState writes the final state of a running producer to outputDirectory. If the producer is behind, or is
@@ -125,6 +164,11 @@ func BackUpState(ctx context.Context, configuration *config.Config, outputDirect
 	if reason := response.Header.Get(staleHeader); err == nil && reason != "" {
 		err = fmt.Errorf("%s has the state after number %d of %s, which may be out of date (%s); back up another producer",
 			outputDirectory, summary.Number, time.UnixMilli(int64(summary.TimestampMS)).UTC().Format(time.RFC3339), reason)
+	} else if err == nil {
+		// If the producer has stopped meanwhile, the backup is still good, and the alert only fires earlier.
+		if response, err := requestBackup(ctx, configuration.DataDirectory, fmt.Sprint("/saved/", summary.TimestampMS)); err == nil {
+			_ = response.Body.Close()
+		}
 	}
 	return summary, err
 }

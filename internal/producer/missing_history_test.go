@@ -40,12 +40,29 @@ func TestProducerIsNotReadyWhileTheOnlySourceOfItsHistoryIsPaused(t *testing.T) 
 			t.Fatalf("producer 3 is ready at %s, and lacks %v", n.scheduler.Elapsed(), n.nodes[3].producer.Ledger.Store.GetGaps())
 		}
 	}
-	// A source that never returns must not keep the producer from being ready.
 	n.crash(0, 4, 5, 6, 7) // Without blocks, the simulated wait is fast.
-	n.runFor(10 * time.Minute)
+	n.runFor(11 * time.Minute)
 	for index := 4; index < 8; index++ {
 		n.start(index)
 	}
+	n.check(findReadinessWithGaps(n))
+	if detail := n.nodes[3].producer.GetStatus().Detail; !strings.Contains(detail, "forget_history_sources") {
+		t.Fatalf("the detail is %q, expected the name of the setting", detail)
+	}
+	for _, n.settings.ForgetHistorySources = range []bool{true, false} {
+		n.restart(3)
+		n.waitUntilReady(3, 20*time.Second)
+	}
+}
+
+func TestRestartedProducerRemembersTheOnlySourceOfItsHistory(t *testing.T) {
+	n := startHistoryRestore(t, false)
+	n.runFor(100 * time.Millisecond)
+	n.crash(0)
+	n.restart(3)
+	n.check(findReadinessWithGaps(n))
+	n.wipe(0)
+	n.start(0)
 	n.waitUntilReady(3, 20*time.Second)
 }
 
@@ -73,6 +90,7 @@ func TestRestartedArchiveWithAGapWaitsForAnUnheardProducer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := startHistoryRestore(t, true)
 			n.crash(0)
+			n.settings.ForgetHistorySources = true // A new disk has no stored claim either.
 			n.restart(3)
 			n.check(findReadinessWithGaps(n))
 			endWait(n)

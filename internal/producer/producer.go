@@ -163,6 +163,9 @@ func (p *Producer) createFollower() (err error) {
 		Sources: node.Directory.ListProducers(), GetName: func(peer wire.Peer) string { return node.Directory.GetMember(peer).Name },
 		Follower: follower{p}, GetClaim: p.liveness.GetHeartbeat, SnapshotDistance: options.Settings.SnapshotSyncDistance,
 	})
+	if err := p.syncer.LoadClaims(options.Settings.ForgetHistorySources); err != nil {
+		return err
+	}
 	p.gossip = gossip.New(gossip.Options{
 		Chain: p.Chain, Directory: node.Directory, Self: node.Self, Loop: options.Loop, Network: node.Network, Records: options.Records, Random: node.Random, Logger: node.Logger,
 		Overlay: node.Overlay, IsEpochKnown: node.IsEpochKnown, OnFraud: p.handleFraud, OnFatal: p.fail,

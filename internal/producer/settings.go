@@ -13,6 +13,8 @@ import (
 type Settings struct {
 	ledger.Settings
 
+	// ForgetHistorySources lets the producer become ready without old blocks whose only source is gone for good.
+	ForgetHistorySources bool `toml:"forget_history_sources" comment:"At the start, stop waiting for old blocks that only a silent producer has claimed."`
 	// MempoolTransfers is 0 for three full blocks.
 	MempoolTransfers int `toml:"mempool_transfers" comment:"The most pending transfers. 0 means three full blocks. Slow blocks lower the limit."`
 	// WorkerCount bounds the concurrent verification jobs for votes, and those for forwarded transfers.

@@ -9,4 +9,6 @@ It is not fixed. The transfers after the backup then exist on no node, and a cer
 | Hosts keep their buckets until a backup covers them | A host cannot verify that a backup exists off the producer's machine. Without backups, its disk would fill |
 | Hosts keep snapshots of the state | Hosts are sized to hold no balances. A gateway is that copy, and the runbook recommends one |
 
+The alert `BucketchainBackupExpiring` now fires after three quarters of the hosts' retention, which each host shortens to what its size limit allows. Producers store the time of their newest backup for it.
+
 `TestKnownBugBackupThatIsOlderThanTheBucketsCannotBeRestored` shows it.

@@ -17,7 +17,11 @@ That also covers a new disk whose source was down before the first start. The co
 
 The first attempt applied the rule to every producer, and blocked ordinary use: with such a gap, three producers that restarted without the fourth were all not ready.
 
-## Still open
+## Stored claims
 
-A producer that is no archive still forgets its source (`TestKnownBugRestartOfAPruningProducerForgetsTheOnlySourceOfTheHistory`). Only blocks within its retention are at risk. A stored claim would fix it, which is a new stored format and has not been built.
-`TestKnownBugOnlySourceOfTheHistoryIsForgottenAfterTenMinutes` shows the bound.
+A producer that is no archive still forgot its source at a restart, and every producer did after 10 minutes. A design review added that a replaced archive is disconnected after two epochs, whether or not its successor has the history.
+
+A claim to store a missing block is now synced, and no longer expires. It ends when the blocks arrive or leave the retention, when the source claims otherwise or fails to deliver, or with `producer.forget_history_sources`. No bound can tell a long outage from a loss, so the operator decides.
+The cost is that a dishonest producer that claims a gap and goes silent keeps the others from being ready until that setting is used. They still vote and serve.
+
+`TestProducerIsNotReadyWhileTheOnlySourceOfItsHistoryIsPaused`, which had required readiness after 10 minutes, and `TestRestartedProducerRemembersTheOnlySourceOfItsHistory` show it.

@@ -48,12 +48,36 @@ type segmentList struct {
 	size     int
 }
 
+func (l *segmentList) canExtend(s segment, timestampMS uint64) bool {
+	periodMS := uint64(max(l.limits.Retention.Milliseconds()/segmentsPerLimit, 1))
+	return s.size < l.limits.DiskSize/segmentsPerLimit && s.timestampMS/periodMS == timestampMS/periodMS
+}
+
+// addOldest is add for heights in descending order.
+func (l *segmentList) addOldest(height, timestampMS uint64, size int) []storage.Entry {
+	if len(l.segments) > 0 && height < l.segments[0].lastHeight && !l.canExtend(l.segments[0], timestampMS) {
+		l.segments = slices.Insert(l.segments, 0, segment{lastHeight: height})
+	}
+	return l.add(height, timestampMS, size)
+}
+
+// estimateRetention assumes the full retention until half of the disk limit is in use.
+func (l *segmentList) estimateRetention() time.Duration {
+	if 2*l.size < l.limits.DiskSize {
+		return l.limits.Retention
+	} else if len(l.segments) < 2 {
+		return 0
+	}
+	first, last := l.segments[0], l.segments[len(l.segments)-1]
+	spanMS := float64(last.timestampMS-min(first.timestampMS, last.timestampMS)) * float64(l.limits.DiskSize) / float64(max(l.size-first.size, 1))
+	return time.Duration(min(spanMS, float64(l.limits.Retention.Milliseconds()))) * time.Millisecond
+}
+
 // add accounts for size bytes at height, and returns the database entries that record it.
 func (l *segmentList) add(height, timestampMS uint64, size int) (entries []storage.Entry) {
 	index, _ := slices.BinarySearchFunc(l.segments, height, func(s segment, height uint64) int { return cmp.Compare(s.lastHeight, height) })
 	if index == len(l.segments) {
-		periodMS := uint64(max(l.limits.Retention.Milliseconds()/segmentsPerLimit, 1))
-		if index > 0 && l.segments[index-1].size < l.limits.DiskSize/segmentsPerLimit && l.segments[index-1].timestampMS/periodMS == timestampMS/periodMS {
+		if index > 0 && l.canExtend(l.segments[index-1], timestampMS) {
 			index--
 			entries = append(entries, storage.Entry{Key: buildHeightKey(segmentTag, l.segments[index].lastHeight)})
 		} else {

@@ -14,6 +14,9 @@ const (
 	// readRate is the bytes of stored buckets that one producer may read each second. Each requested bucket adds minReadCost.
 	readRate    = 32 << 20
 	minReadCost = 1 << 10
+	// All hosts share hostReadRate, in bytes a second, and a queue of maxHostRequests.
+	hostReadRate    = 16 << 20
+	maxHostRequests = 256
 	// The pause after a receipt query is receiptPauseFactor times its duration, so queries use at most a third of a core.
 	receiptPauseFactor = 2
 	minReceiptPause    = 5 * time.Millisecond
@@ -42,6 +45,13 @@ type Server struct {
 	// queries holds the latest unanswered receipt query of each host. One is answered at a time.
 	queries     []receiptQuery
 	isAnswering bool
+	// hostRequests holds the requests of hosts that restore their buckets. The first is being answered.
+	hostRequests []hostRequest
+}
+
+type hostRequest struct {
+	*wire.StoredBucketsRequest
+	sender wire.Peer
 }
 
 type receiptQuery struct {
@@ -54,9 +64,13 @@ func NewServer(options ServerOptions) *Server {
 	return &Server{ServerOptions: options, reads: options.NewBudget(readRate, readRate)}
 }
 
-// HandleBucketsRequest sends stored buckets to a producer, within its budget.
+// HandleBucketsRequest sends stored buckets to a producer, within its budget, or queues the request of a mesh host.
 func (s *Server) HandleBucketsRequest(sender wire.Peer, request *wire.StoredBucketsRequest) {
-	if !s.Directory.IsProducer(sender) || !s.reads.AllowN(sender, (1+len(request.Buckets.Indexes()))*minReadCost) {
+	if !s.Directory.IsProducer(sender) {
+		s.queueHostRequest(hostRequest{request, sender})
+		return
+	}
+	if !s.reads.AllowN(sender, (1+len(request.Buckets.Indexes()))*minReadCost) {
 		return
 	}
 	s.Loop.Go(func() func() {
@@ -66,6 +80,42 @@ func (s *Server) HandleBucketsRequest(sender wire.Peer, request *wire.StoredBuck
 			if size > 0 && s.reads.AllowN(sender, size) {
 				s.Network.Send(answer, sender)
 			}
+		}
+	})
+}
+
+func (s *Server) queueHostRequest(request hostRequest) {
+	queuedCount := 0
+	for _, queued := range s.hostRequests {
+		if queued.sender == request.sender {
+			queuedCount++
+		}
+	}
+	if queuedCount > restoreWindow || len(s.hostRequests) == maxHostRequests || s.Overlay.IsLeaf(request.sender) {
+		return
+	}
+	if s.hostRequests = append(s.hostRequests, request); len(s.hostRequests) == 1 {
+		s.RunAfterVerification(s.answerFirstHostRequest)
+	}
+}
+
+// answerFirstHostRequest also sends an answer without a bucket, so that the host asks another at once.
+func (s *Server) answerFirstHostRequest() {
+	request := s.hostRequests[0]
+	s.Loop.Go(func() func() {
+		startTime := s.Loop.Elapsed()
+		answer, size, err := s.Store.ReadBuckets(request.StoredBucketsRequest)
+		s.logReadError(request.sender, err)
+		pause := min(max(receiptPauseFactor*(s.Loop.Elapsed()-startTime), time.Duration(size)*time.Second/hostReadRate), maxReceiptPause)
+		return func() {
+			if err == nil {
+				s.Network.Send(answer, request.sender)
+			}
+			s.Loop.After(pause, func() {
+				if s.hostRequests = slices.Delete(s.hostRequests, 0, 1); len(s.hostRequests) > 0 {
+					s.RunAfterVerification(s.answerFirstHostRequest)
+				}
+			})
 		}
 	})
 }

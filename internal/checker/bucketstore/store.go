@@ -1,6 +1,6 @@
 // Package bucketstore keeps the buckets that a host has verified: recent ones whole in memory, and their
 // transactions on disk. The oldest are deleted first (retention.go), and peers can read the rest (server.go).
-// It also keeps the certificates and lists that the next blocks need (inputs.go). A vote waits for the sync of both (writer.go).
+// A host with a new disk fetches them again (restorer.go). It also keeps the certificates and lists that the next blocks need (inputs.go). A vote waits for the sync of both (writer.go).
 package bucketstore
 
 import (
@@ -8,6 +8,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/storage"
@@ -56,6 +58,8 @@ type Store struct {
 	// flushMutex guards segments.
 	flushMutex sync.Mutex
 	segments   segmentList
+
+	expectedRetention atomic.Int64
 }
 
 // unwrittenBucket is encoded by Flush, outside the mutex. It does not retain the multiproof.
@@ -87,6 +91,7 @@ func Open(chain *protocol.Chain, database storage.Database, limits Limits) (*Sto
 	if err := cmp.Or(err, s.loadIndex()); err != nil {
 		return nil, fmt.Errorf("reading the bucket store: %w", err)
 	}
+	s.expectedRetention.Store(int64(s.segments.estimateRetention()))
 	return s, nil
 }
 
@@ -159,10 +164,33 @@ func (s *Store) Flush(final *protocol.Header) (isEarly bool, err error) {
 		}
 	}
 	deletions, isEarly := s.segments.prune(s.chain, final)
+	s.expectedRetention.Store(int64(s.segments.estimateRetention()))
 	if err := s.database.Write(append(entries, deletions...)...); err != nil {
 		return false, fmt.Errorf("writing verified buckets: %w", err)
 	}
 	return isEarly, nil
+}
+
+// addOldBuckets writes verified buckets of a header below the stored ones, unsynced, unless they would exceed Limits.DiskSize.
+func (s *Store) addOldBuckets(header *protocol.Header, buckets []protocol.BucketData) (hasSpace bool, _ error) {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	var entries []storage.Entry
+	size := 0
+	for index := range buckets {
+		entry := storage.Entry{Key: Key{header.Height, header.Hash(), buckets[index].Bucket}.encode(bucketTag), Value: protocol.Encode(&buckets[index])}
+		entries, size = append(entries, entry), size+len(entry.Key)+len(entry.Value)
+	}
+	if hasSpace = s.segments.size+size <= s.segments.limits.DiskSize; !hasSpace || size == 0 {
+		return hasSpace, nil
+	}
+	return true, s.database.Write(append(entries, s.segments.addOldest(header.Height, header.TimestampMS, size)...)...)
+}
+
+// GetExpectedRetention returns Limits.Retention, or the shorter time that Limits.DiskSize allows at the stored blocks' rate.
+// It does not block.
+func (s *Store) GetExpectedRetention() time.Duration {
+	return time.Duration(s.expectedRetention.Load())
 }
 
 // Get returns a bucket, or nil. Its payload has an empty multiproof unless it is still in memory.

@@ -2,23 +2,13 @@ package blocksync
 
 import (
 	"errors"
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/sitarapay/bucketchain/internal/ledger"
 	"github.com/sitarapay/bucketchain/internal/ledger/blockstore"
 	"github.com/sitarapay/bucketchain/internal/ledger/records"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
 	"github.com/sitarapay/bucketchain/internal/platform/parallel"
-)
-
-const (
-	// maxFailedTime is the sourceState.failedTime from which a source's claim to store old blocks no longer
-	// keeps this node from being ready. It is still asked.
-	maxFailedTime = 15 * time.Second
-	// maxSilentTime is how long the last claim of a silent source counts. It covers a reboot of that machine.
-	maxSilentTime = 10 * time.Minute
 )
 
 // listGaps returns the old blocks that this node should store and lacks, in ascending order.
@@ -59,45 +49,6 @@ func (s *Syncer) findRestorable(claim *wire.Heartbeat) (blockstore.Range, bool) 
 		}
 	}
 	return blockstore.Range{}, false
-}
-
-// lastClaim is a source's latest claim, and the uptime at which that source was last running.
-type lastClaim struct {
-	*wire.Heartbeat
-	uptime time.Duration
-}
-
-// DescribeMissingHistory names old blocks that the retention asks for and a source still stores, or returns "".
-// A node is not ready while there are any, so that replacing disks one after another loses no block.
-func (s *Syncer) DescribeMissingHistory() string {
-	for _, source := range s.Sources {
-		if heartbeat := s.GetClaim(source); heartbeat != nil {
-			s.lastClaims[source] = lastClaim{heartbeat, s.Uptime}
-		}
-	}
-	for _, source := range s.Sources {
-		if claim, isKnown := s.lastClaims[source]; isKnown && s.sources.states[source].failedTime < maxFailedTime && s.Uptime < claim.uptime+maxSilentTime {
-			if missing, exists := s.findRestorable(claim.Heartbeat); exists {
-				return fmt.Sprintf("restoring blocks %d to %d, which %s stores", missing.First, missing.Last, s.GetName(source))
-			}
-		}
-	}
-	return s.describeUnheardSource()
-}
-
-// describeUnheardSource names a source that may store an archive's missing blocks, and has sent no claim since the start.
-// Other nodes skip this check, so that a gap that nobody can fill does not keep every producer from being ready.
-func (s *Syncer) describeUnheardSource() string {
-	gaps := s.listGaps()
-	if !s.Ledger.Store.Archive || len(gaps) == 0 || s.Uptime >= maxSilentTime {
-		return ""
-	}
-	for _, source := range s.Sources {
-		if _, isKnown := s.lastClaims[source]; !isKnown && source != s.Self {
-			return fmt.Sprintf("this archive lacks blocks %d to %d, and has not heard from %s, which may store them", gaps[0].First, gaps[0].Last, s.GetName(source))
-		}
-	}
-	return ""
 }
 
 func (s *Syncer) requestBackfill() {

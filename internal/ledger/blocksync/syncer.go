@@ -81,8 +81,8 @@ type Syncer struct {
 	isVerifying, isExecuting, isBackfilling bool
 	nextBackfill                            time.Duration
 	gapRebuilder                            gapRebuilder
-	// lastClaims belongs to DescribeMissingHistory.
-	lastClaims map[wire.Peer]lastClaim
+	// history belongs to DescribeMissingHistory.
+	history historyClaims
 
 	// recordedNumber is that of the last certificate that recordHighestCertificate wrote.
 	recordedNumber uint64
@@ -115,7 +115,7 @@ type verifiedBlock struct {
 func NewSyncer(options Options) *Syncer {
 	s := &Syncer{
 		Options: options, blocksRequester: blocksRequester{requestSize: firstRequestSize, lateRequests: map[wire.Peer]*wire.BlocksRequest{}},
-		hasState: options.Ledger.HasState(), lastClaims: map[wire.Peer]lastClaim{},
+		hasState:           options.Ledger.HasState(),
 		fetchedBlocks:      options.NewCounter("fetched_blocks", "Final blocks that were fetched or rebuilt to catch up."),
 		rebuiltBlocks:      options.NewCounter("rebuilt_blocks", "Final blocks that were rebuilt from the hosts' buckets."),
 		requestedChunks:    options.NewCounter("requested_snapshot_chunks", "Requests for a chunk of a snapshot, repeated ones included."),
