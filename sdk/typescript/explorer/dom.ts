@@ -1,5 +1,6 @@
 // Every string reaches the page as a text node.
 import type { Address, Header, Hex } from '../src/index.ts';
+import { TREASURY_ADDRESS } from '../src/protocol/hashes.ts';
 
 /** An element or text. */
 export type Content = Node | string;
@@ -59,7 +60,7 @@ export const formatRoute = (route: Route) => `#/${route.map((segment) => encodeU
 export const createLink = (route: Route, className: string, text: string) => Object.assign(createElement('a', className, text), { href: formatRoute(route) });
 export const createBlockLink = (number: bigint) => createLink(['block', number], '', formatInteger(number));
 export const createTransferLink = (id: Hex) => createLink(['transfer', id], 'hash', abbreviateHash(id));
-export const createAccountLink = (address: Address, text = abbreviateHash(address)) => createLink(['account', address], 'hash', text);
+export const createAccountLink = (address: Address, text = address === TREASURY_ADDRESS ? 'Treasury' : abbreviateHash(address)) => createLink(['account', address], 'hash', text);
 
 /** Reports whether `element` has the keyboard's focus or a mouse pointer. On a touch screen, `:hover` outlasts the touch. */
 export const isInUse = (element: HTMLElement) => element.matches(matchMedia('(hover: hover)').matches ? ':focus-within, :hover' : ':focus-within');

@@ -1,7 +1,7 @@
 // The panel that shows the route in the URL's fragment.
 import { Backoff, sleep } from '../src/client/timers.ts';
-import { describeError } from '../src/errors.ts';
-import { createElement, createNote, createUntrustedText, findElement, findInput, formatRoute, handleSubmit, setContent } from './dom.ts';
+import { describeError, getElement } from '../src/errors.ts';
+import { createNote, createUntrustedText, findElement, findInput, formatRoute, handleSubmit, isInUse, setContent } from './dom.ts';
 import { CHECKER_NOTE, loadRoute, type View } from './routes.ts';
 import { CallError } from './worker-client.ts';
 
@@ -14,19 +14,29 @@ function describeFailure(error: unknown, isProducer: boolean): View {
   return { title: error.isRetryable ? 'No verified answer yet. Retrying…' : 'No verified answer', content: [isProducer ? '' : createNote(CHECKER_NOTE), cause], isProvisional: error.isRetryable };
 }
 
+/** Equal content keeps its focus and selection, and a live table keeps its rows while it has the focus or the pointer. */
 function renderView({ title, content }: View): void {
-  const result = createElement('div', '', ...content);
   document.title = `${title} · ${PAGE_TITLE}`;
   if (findElement('lookup-title').textContent !== title) setContent('lookup-title', title);
-  // Equal content keeps its focus and selection.
-  if (!result.isEqualNode(findElement('lookup-result').firstChild)) setContent('lookup-result', result);
+  const [shownNodes, nodes] = [Array.from(findElement('lookup-result').childNodes), content.map((part) => (typeof part === 'string' ? new Text(part) : part))];
+  if (shownNodes.length !== nodes.length) {
+    setContent('lookup-result', ...nodes);
+    return;
+  }
+  for (const [index, shown] of shownNodes.entries()) {
+    const [node, isPaused] = [getElement(nodes, index), shown instanceof HTMLElement && shown.matches('.live') && isInUse(shown)];
+    if (!isPaused && !shown.isEqualNode(node)) shown.replaceWith(node);
+  }
 }
 
 /** Reports whether the view must be loaded again. A failed read keeps the view, which names its block. */
-async function waitForChange({ isProvisional, isOutdated }: View, backoff: Backoff, signal: AbortSignal): Promise<boolean> {
-  if (!isOutdated) return isProvisional === true && backoff.waitForRetry(signal);
-  do await sleep(POLL_INTERVAL_MS, signal);
-  while (!signal.aborted && !(await isOutdated().catch(() => false)));
+async function waitForChange(view: View, backoff: Backoff, signal: AbortSignal): Promise<boolean> {
+  if (!view.isOutdated) return view.isProvisional === true && backoff.waitForRetry(signal);
+  do {
+    await sleep(POLL_INTERVAL_MS, signal);
+    // A table that was paused may be free now.
+    if (!signal.aborted) renderView(view);
+  } while (!signal.aborted && !(await view.isOutdated().catch(() => false)));
   return !signal.aborted;
 }
 

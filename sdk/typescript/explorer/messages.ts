@@ -1,6 +1,7 @@
 // What the page and its worker send to each other. The worker does all fetching and verification, so the page stays responsive.
 import type { Address, BucketSigners, Header, Hex, HistoryPage, NetworkState, Payment, PaymentRequest, VerifiedAccount, VerifiedEvidence, VerifiedFraud, VerifiedInclusionList, VerifiedReceipt } from '../src/index.ts';
-import type { Descriptor, Parameters, Result, UnsignedTransfer } from '../src/protocol/structures.ts';
+import type { Descriptor, Result, UnsignedTransfer } from '../src/protocol/structures.ts';
+import type { Unit } from '../src/protocol/unit.ts';
 
 /** The rows of each live table. */
 export const VISIBLE_ROW_COUNT = 12;
@@ -20,8 +21,15 @@ export interface ChainView {
   name: string;
   isTestNetwork: boolean;
   accountCount: bigint;
+}
+
+/** The values that an epoch can change. The counts are those of the latest block. */
+export interface EpochView {
   producerCount: number;
-  parameters: Parameters;
+  checkerCount: number;
+  bucketCount: number;
+  minFee: bigint;
+  unit: Unit;
 }
 
 /** What the node says of itself, which cannot be verified. */
@@ -68,6 +76,7 @@ export interface Calls {
 
 /** What the worker reports by itself. */
 export type Update =
+  | { kind: 'epoch'; epoch: EpochView }
   | { kind: 'block'; block: BlockView; checkerCount: number; verificationMs: number }
   | { kind: 'network'; state: NetworkState | 'behind' | undefined }
   | { kind: 'timing'; number: bigint; finalityMs: number }

@@ -1,12 +1,13 @@
 // The explorer's entry point: it settles which genesis is trusted, then routes the worker's updates to the views.
 import { matchHash } from '../src/bytes.ts';
 import { describeError } from '../src/errors.ts';
+import { setUnit } from './amounts.ts';
 import { BlocksView } from './blocks-view.ts';
-import { createBadge, createUntrustedText, findElement, findInput, formatInteger, handleSubmit, setContent, showBanner, type Tone } from './dom.ts';
+import { createBadge, createElement, createUntrustedText, findElement, findInput, formatInteger, handleSubmit, setContent, showBanner, type Tone } from './dom.ts';
 import { startLookup } from './lookup-view.ts';
 import type { ChainView, NodeClaims } from './messages.ts';
 import { RecordsView } from './records-view.ts';
-import { startWallet } from './wallet-view.ts';
+import { showWalletTerms, startWallet } from './wallet-view.ts';
 import { callWorker, retryCall, watchUpdates, workerFailure } from './worker-client.ts';
 
 const PIN_KEY = 'bucketchain/v1/explorer-pin';
@@ -101,6 +102,14 @@ async function startPage(): Promise<void> {
   const pin = localStorage.getItem(PIN_KEY);
   startPinForm(pin);
   showNetworkState('checking');
+  const epochCounts = createElement('span');
+  watchUpdates((update) => {
+    if (update.kind !== 'epoch') return;
+    const { producerCount, checkerCount, bucketCount, unit } = update.epoch;
+    epochCounts.textContent = ` · ${producerCount} producers · ${formatInteger(checkerCount)} checkers · ${bucketCount} buckets`;
+    setUnit(unit);
+    showWalletTerms(update.epoch);
+  });
   const { chain, role } = await retryCall(() => openChain(pin), (message) => {
     showNetworkState('unreachable');
     showBanner('rejection', 'The genesis did not load. Retrying…', message);
@@ -111,8 +120,7 @@ async function startPage(): Promise<void> {
     findInput('genesis').addEventListener('input', showPinInput);
     showPinInput();
   }
-  const { checkerCount, bucketCount } = chain.parameters;
-  setContent('chain', createUntrustedText(chain.name), ` · ${chain.producerCount} producers · ${formatInteger(checkerCount)} checkers · ${bucketCount} buckets`);
+  setContent('chain', createUntrustedText(chain.name), epochCounts);
   startViews(role);
   await startWallet(chain, role !== 'checker');
 }

@@ -1,6 +1,8 @@
 // The content of each URL fragment: #/block/NUMBER, #/bucket/NUMBER/INDEX[/PAGE], #/account/ADDRESS[/CURSOR], #/transfer/ID, #/participation and #/search/TEXT.
 import { matchHash, parseHash } from '../src/bytes.ts';
 import { parseAddress } from '../src/index.ts';
+import { TREASURY_ADDRESS } from '../src/protocol/hashes.ts';
+import { formatAmount } from './amounts.ts';
 import { createBucketCells, describeSigners } from './blocks-view.ts';
 import { createParticipationTables, createTraceTable } from './claims-view.ts';
 import { createBlockLink, createElement, createFields, createHash, createLink, createNote, formatInteger, formatTime, type Content, type Route } from './dom.ts';
@@ -10,6 +12,8 @@ import { createReceiptFields, createTransferTable } from './transfers-view.ts';
 import { callWorker } from './worker-client.ts';
 
 export const CHECKER_NOTE = 'This node is a checker. It holds no blocks or accounts, and proves only transfers that it listed and their senders. Open the explorer on a producer for the rest.';
+
+const TREASURY_NOTE = 'The treasury. It holds the stakes, and receives every fee, which its rows do not show.';
 
 /** A view is loaded again while it `isProvisional`, or once `isOutdated` says so. */
 export interface View {
@@ -50,7 +54,7 @@ async function loadAccount(address: string, cursor: string | undefined, isProduc
   const provenAt = `block ${formatInteger(block.header.number)}${proof.afterBucket ? `, after bucket ${proof.afterBucket.bucket}` : ''}, ${formatTime(block.header)}`;
   const isOutdated = () => callWorker('getAccount', address).then((latest) => latest.exists !== exists || latest.balance !== balance || latest.nonce !== nonce);
   if (!exists) return { title: 'Not found', isOutdated, content: [createNote(`No account has this address, as proven at ${provenAt}. The first payment to an address creates its account.`)] };
-  const fields = createFields({ Address: createHash(address), Balance: formatInteger(balance), Nonce: String(nonce), 'Proven at': provenAt });
+  const fields = createFields({ Address: createHash(address), ...(address === TREASURY_ADDRESS && { Name: TREASURY_NOTE }), Balance: formatAmount(balance), Nonce: String(nonce), 'Proven at': provenAt });
   if (!isProducer) return { title: 'Account', isOutdated, content: [fields, createNote('The balance may have changed since that block. ', CHECKER_NOTE)] };
   const { receipts, nextCursor, isTruncated, hasPredecessor, firstNumber } = await callWorker('listPayments', address, cursor);
   const retention = firstNumber === undefined ? 'does not say which blocks it keeps' : `keeps blocks from ${formatInteger(firstNumber)} on`;

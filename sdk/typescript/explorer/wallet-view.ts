@@ -1,17 +1,22 @@
 // The demo wallet, which spends from the publicly derivable accounts of a test network.
 import { bytesToHex, matchHash, type Hex } from '../src/bytes.ts';
-import { Backoff } from '../src/client/timers.ts';
+import { Backoff, sleep } from '../src/client/timers.ts';
 import { describeError } from '../src/errors.ts';
-import { createSigner, deriveAddress, deriveTestAccountSeed, type Payment, type PaymentRequest } from '../src/index.ts';
+import { createSigner, deriveAddress, deriveTestAccountSeed, parseAddress, type Payment, type PaymentRequest } from '../src/index.ts';
+import { TREASURY_ADDRESS } from '../src/protocol/hashes.ts';
+import { formatAmount, parseAmount } from './amounts.ts';
 import { createAccountLink, createBadge, createBlockLink, createTransferLink, createUntrustedText, findElement, findInput, formatInteger, handleSubmit, setContent } from './dom.ts';
 import { parseInteger } from './input.ts';
-import type { ChainView, StoredItems } from './messages.ts';
+import type { ChainView, EpochView, StoredItems } from './messages.ts';
+import { describePaidFee } from './transfers-view.ts';
 import { callWorker, retryCall, watchUpdates } from './worker-client.ts';
 
 /** Holds the tab's `LastPayment`, so that a reload or Back resumes it or shows its outcome. */
 const LAST_PAYMENT_KEY = 'bucketchain/v2/explorer-payment';
 /** Holds the wallet's storage while that payment is open, so that the resumed payment is the transfer that was signed. */
 const ITEMS_KEY = 'bucketchain/v1/explorer-wallet';
+const ACCOUNT_POLL_INTERVAL_MS = 2000;
+const DEFAULT_AMOUNT = 100n;
 const FIELD_IDS = ['wallet-index', 'wallet-recipient', 'wallet-amount', 'wallet-memo'];
 
 /** What the page shows of a payment. */
@@ -19,6 +24,8 @@ interface PaymentView {
   state: Payment['state'] | 'error';
   transferId?: Hex | undefined;
   blockNumber?: string | undefined;
+  /** The amount and the fee that a receipt proves. */
+  cost?: string | undefined;
   error?: string;
 }
 
@@ -27,6 +34,8 @@ interface LastPayment {
   idempotencyKey: string;
   /** The values of `FIELD_IDS`. */
   values: string[];
+  /** The count of the smallest unit, which a change of the unit does not affect. */
+  amount?: string;
   /** Absent while the payment is open. */
   outcome?: PaymentView;
 }
@@ -43,14 +52,21 @@ const hasFailed = ({ state }: Pick<PaymentView, 'state'>) => state === 'failed' 
 function createPaymentView(payment: Payment): PaymentView {
   const { id, state, receipt } = payment;
   // The receipt of a replaced payment is that of the other transfer.
-  return { state, transferId: receipt?.id ?? (hasFailed(payment) ? undefined : id), blockNumber: receipt?.block.header.number.toString() };
+  const cost = receipt && state !== 'replaced' ? `${state === 'final' ? `${formatAmount(receipt.transfer.amount)}, ` : ''}${describePaidFee(receipt)}` : undefined;
+  return { state, cost, transferId: receipt?.id ?? (hasFailed(payment) ? undefined : id), blockNumber: receipt?.block.header.number.toString() };
 }
 
 function showPayment(payment: PaymentView): void {
-  const { state, transferId, blockNumber, error } = payment;
+  const { state, transferId, blockNumber, cost, error } = payment;
   const tone = state === 'final' ? 'good' : hasFailed(payment) || state === 'error' ? 'bad' : 'warning';
   const note = STATE_NOTES[state] ?? (hasFailed(payment) ? 'Not paid. ' : '');
-  setContent('payment', createBadge(tone, state), ` ${note}`, error ? createUntrustedText(error) : '', transferId ? createTransferLink(transferId) : '', ...(blockNumber ? [' in block ', createBlockLink(BigInt(blockNumber))] : []));
+  setContent('payment', createBadge(tone, state), ` ${note}`, error ? createUntrustedText(error) : '', transferId ? createTransferLink(transferId) : '', ...(blockNumber ? [' in block ', createBlockLink(BigInt(blockNumber))] : []), cost ? `: ${cost}` : '');
+}
+
+/** Names the unit that the form takes, and the fee that a payment adds. */
+export function showWalletTerms({ unit, minFee }: EpochView): void {
+  setContent('wallet-unit', unit.name ? `Amount in ${unit.name}` : 'Amount');
+  setContent('wallet-fee', `The fee is ${formatAmount(minFee)}, or more if the chain is congested.`);
 }
 
 /** Send stays disabled after a payment, so that a second click cannot pay again. */
@@ -60,12 +76,27 @@ function setFormState(state: 'editing' | 'sending' | 'sent'): void {
   findElement('wallet-new').hidden = state !== 'sent';
 }
 
+/** The form's account, as shown. */
+let shownAccount: { address: string; balance: bigint } | undefined;
+
+/** Shows an incoming payment. An unchanged balance keeps its link, which may have the focus. */
+async function followAccount(): Promise<never> {
+  for (;;) {
+    await sleep(ACCOUNT_POLL_INTERVAL_MS);
+    const shown = shownAccount;
+    if (shown && (await callWorker('getAccount', shown.address).then(({ balance }) => balance !== shown.balance, () => false))) await showAccount();
+  }
+}
+
 async function showAccount(): Promise<void> {
+  shownAccount = undefined;
   const indexText = findInput('wallet-index').value;
   try {
     const address = deriveTestAddress('wallet-index', 'the account index');
     const { balance, block } = await retryCall(() => callWorker('getAccount', address), () => setContent('wallet-account', 'Reading the balance again…'));
-    if (findInput('wallet-index').value === indexText) setContent('wallet-account', createAccountLink(address), ` holds ${formatInteger(balance)} as of block ${formatInteger(block.header.number)}`);
+    if (findInput('wallet-index').value !== indexText) return;
+    shownAccount = { address, balance };
+    setContent('wallet-account', createAccountLink(address), ` holds ${formatAmount(balance)} as of block ${formatInteger(block.header.number)}`);
   } catch (error) {
     setContent('wallet-account', createUntrustedText(describeError(error)));
   }
@@ -94,14 +125,17 @@ function saveItems(items: StoredItems): void {
 async function sendPayment(payment: LastPayment, isNewKey: boolean): Promise<void> {
   setFormState('sending');
   setContent('payment', createBadge('neutral', 'signing'));
-  sessionStorage.setItem(LAST_PAYMENT_KEY, JSON.stringify(payment));
   let outcome: PaymentView;
   try {
     const index = readInteger('wallet-index', 'the account index');
     const recipientText = findInput('wallet-recipient').value;
     if (matchHash(recipientText)) throw new Error('the recipient is hexadecimal, which has no checksum: enter the address that starts with bkt1');
     const recipient = /^[\d,\s]{1,26}$/.test(recipientText) ? deriveTestAddress('wallet-recipient', 'the recipient index') : recipientText;
-    const request = { idempotencyKey: payment.idempotencyKey, isNewKey, recipient, amount: readInteger('wallet-amount', 'the amount'), memo: findInput('wallet-memo').value };
+    if (parseAddress(recipient, 'the recipient') === TREASURY_ADDRESS) throw new Error('the recipient is the treasury, which accepts only the deposits of checkers');
+    // A payment that an earlier release stored has only its text, which counted the smallest unit.
+    const amount = isNewKey ? parseAmount(findInput('wallet-amount').value) : parseInteger(payment.amount ?? findInput('wallet-amount').value, 'the amount');
+    sessionStorage.setItem(LAST_PAYMENT_KEY, JSON.stringify({ ...payment, amount: String(amount) }));
+    const request = { idempotencyKey: payment.idempotencyKey, isNewKey, recipient, amount, memo: findInput('wallet-memo').value };
     outcome = createPaymentView(await waitForOutcome(index, request));
   } catch (error) {
     outcome = { state: 'error', error: describeError(error) };
@@ -145,7 +179,9 @@ export async function startWallet({ id: chainId, isTestNetwork, accountCount }: 
     if (update.kind === 'payment') showPayment(createPaymentView(update.payment));
     if (update.kind === 'items') saveItems(update.items);
   });
+  findInput('wallet-amount').value = formatAmount(DEFAULT_AMOUNT);
   restoreLastPayment(chainId);
   findElement('wallet').hidden = false;
   await showAccount();
+  await followAccount();
 }

@@ -4,9 +4,10 @@ import { verifyTransactionAnswer } from '../src/client/answers.ts';
 import { Endpoint, EndpointError, getField, isEndpointFault } from '../src/client/endpoint.ts';
 import { FailoverError } from '../src/client/failover.ts';
 import { describeError, getElement, hasErrorCode, requireCondition } from '../src/errors.ts';
-import { Block, createSigner, decode, decodeText, deriveAddress, deriveTestAccountSeed, encode, LightClient, parseAddress, verifyBlockBody, Wallet } from '../src/index.ts';
+import { Block, createSigner, decode, decodeText, deriveAddress, deriveTestAccountSeed, encode, getEpoch, LightClient, parseAddress, verifyBlockBody, Wallet } from '../src/index.ts';
 import { computeTransferId } from '../src/protocol/hashes.ts';
 import { UnsignedTransfer } from '../src/protocol/structures.ts';
+import { getUnit } from '../src/protocol/unit.ts';
 import { Feed } from './feed.ts';
 import { BUCKET_PAGE_LENGTH, type CallMessage, type Calls, type WorkerMessage } from './messages.ts';
 import { WalletStorage } from './wallet-storage.ts';
@@ -22,7 +23,6 @@ const fetchApi: typeof fetch = async (input, init) => {
 };
 
 const node = new Endpoint(new URL('.', location.href).href, 'the page URL', 5000, fetchApi);
-const sendMessage = (message: WorkerMessage) => postMessage(message);
 /** Ends the wallet's current write. Its lock allows one at a time. */
 let endWrite: ((error: string | undefined) => void) | undefined;
 const storage = new WalletStorage((items) => new Promise((resolve, reject) => {
@@ -31,6 +31,22 @@ const storage = new WalletStorage((items) => new Promise((resolve, reject) => {
 }));
 let session: { client: LightClient; isProducer: boolean } | undefined;
 let lastBody: { number: bigint; buckets: ReturnType<typeof verifyBlockBody> } | undefined;
+
+/** Identifies the last EpochView that was sent. */
+let reportedEpoch = '';
+
+/** Precedes `message` with the epoch's values if they have changed. */
+function sendMessage(message: WorkerMessage): void {
+  if (session) {
+    const { chain, latestHeader } = session.client;
+    const { index, producers, parameters: { checkerCount, bucketCount } } = getEpoch(chain, latestHeader.number);
+    const epoch = { producerCount: producers.length, checkerCount, bucketCount, minFee: chain.parameters.minFee, unit: getUnit(chain) };
+    const key = `${index}/${chain.epochs.length}/${epoch.minFee}`;
+    if (key !== reportedEpoch) postMessage({ kind: 'epoch', epoch } satisfies WorkerMessage);
+    reportedEpoch = key;
+  }
+  postMessage(message);
+}
 
 function getSession() {
   requireCondition(session, 'unavailable', 'the genesis is not verified yet');
@@ -57,8 +73,8 @@ const calls: Calls = {
     });
     session = { client, isProducer };
     void new Feed(client, node, sendMessage).run();
-    const { id, spec, parameters } = client.chain;
-    return { id, name: decodeText(spec.name) ?? '', isTestNetwork: spec.testNetwork, accountCount: spec.accountCount, producerCount: spec.producers.length, parameters };
+    const { id, spec } = client.chain;
+    return { id, name: decodeText(spec.name) ?? '', isTestNetwork: spec.testNetwork, accountCount: spec.accountCount };
   },
 
   async getBlock(number) {
@@ -97,7 +113,9 @@ const calls: Calls = {
   getAccount(address) {
     const { client, isProducer } = getSession();
     // The page names the block, and reports an old one itself. A checker proves only the senders that it listed, as of that block.
-    return isProducer ? client.readLatestAccount(parseAddress(address)) : client.getAccount(address, { minNumber: 0n });
+    return isProducer ? client.readLatestAccount(parseAddress(address)) : client.getAccount(address, { minNumber: 0n }).catch((error: unknown) => {
+      throw error instanceof FailoverError && error.isDenied ? new Error('This node has no proof of that account.') : error;
+    });
   },
 
   listPayments: (address, cursor) => getSession().client.listPayments(address, { cursor, limit: HISTORY_PAGE_LENGTH }).catch((error: unknown) => {
@@ -109,7 +127,7 @@ const calls: Calls = {
     const wallet = new Wallet(getSession().client, createSigner(deriveTestAccountSeed(index)));
     return wallet.send(request, { timeoutMs: Infinity, onUpdate: (payment) => sendMessage({ kind: 'payment', payment }) }).catch(async (error: unknown) => {
       if (isEndpointFault(error) || (await wallet.getPayment(request.idempotencyKey))) throw error;
-      return hasErrorCode(error, 'incomplete_history') ? 'This node does not keep the history that shows whether the payment was made before, so nothing was signed.' : describeError(error);
+      return hasErrorCode(error, 'incomplete_history') ? 'This node does not keep the history that shows whether the payment was made before, so nothing was signed.' : describeError(error).replace(`payment ${JSON.stringify(request.idempotencyKey)}: `, '');
     });
   },
 

@@ -6,9 +6,10 @@ import type { Browser, BrowserContext, Page } from 'playwright-core';
 import { BUNDLE_OPTIONS } from '../explorer/bundle.ts';
 import { VISIBLE_ROW_COUNT } from '../explorer/messages.ts';
 import { getElement } from '../src/errors.ts';
-import { Block, Certificate, convertAddressToHex, encode, MemoryStorage, Wallet } from '../src/index.ts';
+import { Block, Certificate, convertAddressToHex, createKeySponsor, encode, MemoryStorage, Wallet } from '../src/index.ts';
+import { TREASURY_ADDRESS } from '../src/protocol/hashes.ts';
 import { launchBrowser } from './support/browser.ts';
-import { Devnet, DEVNET_BALANCE, PACKAGE_DIRECTORY } from './support/devnet.ts';
+import { Devnet, DEVNET_BALANCE, PACKAGE_DIRECTORY, runCommand } from './support/devnet.ts';
 import { buildRefusal, encodeField } from './support/mock-network.ts';
 import { forwardRequest, startServer } from './support/server.ts';
 import { getTestAddress, getTestSigner, TestChain } from './support/test-chain.ts';
@@ -112,7 +113,7 @@ test('a checker shows blocks and lists, proves the transfer that it listed, and 
   await page.click('#lists a');
   await waitForText(page, '#lookup-result', 'executed');
   await lookUp(page, getTestAddress(50));
-  await waitForText(page, '#lookup-result', 'This node is a checker');
+  await waitForText(page, '#lookup', /No verified answer(?! yet).*This node is a checker.*no proof of that account/s);
   assert.ok(await page.isHidden('#wallet'));
 });
 
@@ -480,4 +481,56 @@ test('a checker names a paused host, and a producer shows where the time of a tr
   const page = await openPage(context, getElement(devnet.checkers, 0).api_url);
   await page.click('a[href="#/participation"]');
   await devnet.pauseNodes(devnet.checkers.slice(3), () => waitForText(page, '.claims tbody tr:first-child', 'host-3 unresponsive*'));
+});
+
+test('on a chain with a unit, every view and the demo wallet use it, and a sponsor receives nothing', async (context) => {
+  const network = new Devnet();
+  context.after(() => network.stop());
+  await network.start('--unit=INR', '--unit-decimals=2', '--min-fee=500', '--epoch-duration=4s', '--block-interval=200ms');
+  const page = await openPage(context, network.producerUrl);
+  await page.setViewportSize({ width: 320, height: 800 });
+  await waitForText(page, '#wallet', /holds 10,000,000\.00 INR.*Amount in INR.*The fee is 5\.00 INR/s);
+  for (const [recipient, amount, expected] of [
+    ['0', '12.50', /final.*: 12\.50 INR, fee 5\.00 INR/], ['0', '12', /final.*: 12\.00 INR/], ['0', '10,000.00 INR', /final.*: 10,000\.00 INR/], ['0', '1,250', 'may be 1250 or 1.250 INR'],
+    ['0', '0.125', 'multiple of 0.01 INR'], ['0', '0', 'must be from 0.01 INR'], [TREASURY_ADDRESS, '1', 'is the treasury'],
+  ] as const) {
+    await page.fill('#wallet-recipient', recipient);
+    await page.fill('#wallet-amount', amount);
+    await page.click('#wallet-send');
+    await waitForText(page, '#payment', expected);
+    await page.waitForSelector('#wallet-new');
+  }
+  await lookUp(page, getTestAddress(0));
+  await waitForText(page, '#lookup-result', /10,010,024\.50 INR.*\+10,000\.00 INR/);
+  assert.equal(await page.evaluate("document.querySelector('#lookup-result strong').getClientRects().length"), 1);
+  const link = page.locator('#lookup-result a[href^="#/transfer"]').first();
+  await link.focus();
+  const [client, focusedUrl] = [await network.openClient(), await page.evaluate('document.activeElement.href')];
+  const sponsored = new Wallet(client, getTestSigner(1), { sponsor: createKeySponsor(client, getTestSigner(2)) });
+  for (const index of [0, 99]) await sponsored.send({ idempotencyKey: String(index), recipient: getTestAddress(index), amount: 50_000n });
+  await waitForText(page, '#lookup-result', '10,010,524.50 INR');
+  await waitForText(page, '#wallet-account', '9,990,460.50 INR');
+  assert.equal(await page.evaluate('document.activeElement.href'), focusedUrl);
+  await page.keyboard.press('Enter');
+  await waitForText(page, '#lookup-result', '10,000.00 INR, fee 5.00 INR');
+  assert.equal(await page.evaluate('document.documentElement.scrollWidth'), 320);
+  await lookUp(page, getTestAddress(2));
+  await waitForText(page, '#lookup-result', /Sponsored for.*fee −5\.00 INR/);
+  assert.doesNotMatch(await page.innerText('#lookup-result'), /Received|500\.00/);
+  await lookUp(page, TREASURY_ADDRESS);
+  await waitForText(page, '#lookup-result', 'The treasury');
+
+  // The account keeps 2.00 INR, which is less than the fee of its next transfer.
+  const wallet = new Wallet(await network.openClient({ fetch: refuseAccountReads(fetch) }), getTestSigner(3), { isKeyUnused: true, isOnlyDevice: true });
+  await wallet.send({ idempotencyKey: 'first', recipient: getTestAddress(4), amount: DEVNET_BALANCE - 700n });
+  await lookUp(page, (await wallet.send({ idempotencyKey: 'second', recipient: getTestAddress(4), amount: 100n })).id ?? '');
+  await waitForText(page, '#lookup-result', /failed.*1\.00 INR, fee 2\.00 INR/);
+
+  const runStake = (step: string, ...flags: string[]) => runCommand(network.binary, ['stake', step, '--dir', network.directory, '--proposal', `${network.temporaryDirectory}/proposal.json`, ...flags]);
+  const approvalsFlag = `--approvals=${network.temporaryDirectory}/approvals`;
+  await runStake('propose', '--buckets=2', '--unit-decimals=0', '--min-fee=600 INR');
+  for (const name of ['producer', 'host'].flatMap((role) => [0, 1, 2, 3].map((index) => `${role}-${index}`))) await runStake('approve', approvalsFlag, `--node-dir=${network.directory}/${name}`);
+  while (!(await runStake('apply', approvalsFlag)).stdout.includes('Nothing was sent')) await page.waitForTimeout(500);
+  await waitForText(page, '#chain', '2 buckets');
+  await waitForText(page, '#wallet-fee', '600 INR');
 });

@@ -9,6 +9,7 @@ import type { VerifiedAccount } from '../protocol/receipt.ts';
 import { joinMemo, splitMemo } from '../protocol/reference.ts';
 import type { TransferFields } from '../protocol/structures.ts';
 import type { Signer } from '../protocol/transfer.ts';
+import { formatAmount } from '../protocol/unit.ts';
 import { HistorySearchError, searchHistory } from './history-search.ts';
 import { requestReceipt } from './imported-receipts.ts';
 import { readAccountThroughCheckers } from './inclusion.ts';
@@ -275,7 +276,8 @@ export class PaymentSigner {
   private createFundsError(payments: PaymentTerms[], extraFee: bigint): BucketchainError {
     const { balance = 0n } = this.lastAccount ?? {};
     const otherCost = balance - this.availableBalance + this.computeCost(this.options.waiting.listChecked(payments));
-    return new BucketchainError('insufficient_funds', `the balance ${balance} is less than the amount and fee, ${this.computeCost(payments) + extraFee}${otherCost > 0n ? `, and the ${otherCost} of other open payments` : ''}`);
+    const format = (amount: bigint) => formatAmount(this.options.client.chain, amount);
+    return new BucketchainError('insufficient_funds', `the balance ${format(balance)} is less than the amount and fee, ${format(this.computeCost(payments) + extraFee)}${otherCost > 0n ? `, and the ${format(otherCost)} of other open payments` : ''}`);
   }
 
   /** Returns the least that a new reservation adds to the cost of `payments`. */
