@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 	"github.com/sitarapay/bucketchain/internal/tools/genesis"
 	"github.com/sitarapay/bucketchain/internal/tools/wallet"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -182,4 +183,13 @@ func TestSplitAmountWithoutAnIDIsRefusedUnlessShortNumbersAreTheFilesIDs(t *test
 			t.Errorf("%q: got %q, %v, expected %s", text, rows, err, expected)
 		}
 	}
+}
+
+// The second row means 12,500 and lacks its ID, which the first row's numeric ID makes plausible.
+func TestKnownBugSplitAmountIsReadAsAnIDAmongShortNumericIDs(t *testing.T) {
+	var misreading error
+	if rows, err := readBatch(t.TempDir(), "recipient,amount,id\nPAYEE,9000,204\nPAYEE,12,500\n"); err == nil {
+		misreading = fmt.Errorf("got %q, expected an error", rows)
+	}
+	knownbug.ExpectFailure(t, misreading)
 }
