@@ -11,8 +11,11 @@
 A status does not say whether the receiver is down or refuses this content: a crash behind a proxy gives 502 for both. Only a failed dial cannot depend on the content, so only that keeps the order without a limit.
 While the queue has an entry, a webhook moves there at its first failure. Otherwise a payer could cost every block 5 s.
 
+An independent test of this fix found two more ways to block. A queued webhook's `Retry-After` paused everything again at each pass, so it now pauses only the queue.
+A receiver that hung on one address cost 15 s for each block that paid it, so that address's webhooks now bypass the ordered path until one is answered.
+
 **Rejected.** Sending the next webhook as a probe, and queueing only if that succeeds: many refused ones in a row defeat it. Dropping a webhook after some attempts: that loses it.
 
 **Cost.** An outage of over 5 s behind a proxy that answers now gives up the order. In return it no longer needs the blocks to be retained.
 
-**Tests.** `TestWebhookThatKeepsFailingIsKeptAndBlocksNoOther`, `TestReceiversPauseAppliesToEveryWebhook` and `TestWebhookURLIsUsedAsItIsChecked`.
+**Tests.** `TestFailingWebhooksDelayOthersOnlyOnce`, `TestWebhookThatKeepsFailingIsKeptAndBlocksNoOther`, `TestReceiversPauseAppliesToEveryWebhook` and `TestWebhookURLIsUsedAsItIsChecked`.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +27,9 @@ const (
 	queueEntryFormat   = "bucketchain/notify-queue/v1"
 	// defaultOrderedRetryTime is how long later webhooks wait for one that the receiver refuses.
 	defaultOrderedRetryTime = 5 * time.Second
-	downloadTimeout         = 15 * time.Second
+	// maxCountedPause leaves a webhook one attempt after the receiver's pause.
+	maxCountedPause = 3 * time.Second
+	downloadTimeout = 15 * time.Second
 )
 
 // queueEntry is a file with undelivered webhooks of one block.
@@ -47,6 +50,8 @@ type retryQueue struct {
 	// entryCount is above 0 while the order has been given up.
 	entryCount atomic.Int64
 	additions  chan struct{}
+	// slowRecipients holds each recipient whose last webhook timed out. Its later ones go to the queue without an attempt.
+	slowRecipients sync.Map
 }
 
 func openRetryQueue(options *Options, receiver *webhook, lightClient *client.Client) (*retryQueue, error) {
@@ -103,20 +108,33 @@ func listFailures(events []*Event, limit int, deliver func(*Event) error) []*Eve
 	return slices.DeleteFunc(failures, func(event *Event) bool { return event == nil })
 }
 
+func (q *retryQueue) postEvent(ctx context.Context, event *Event, mayPause bool) (time.Duration, error) {
+	duration, err := q.receiver.postEvent(ctx, event, mayPause)
+	if errors.Is(err, context.DeadlineExceeded) && !isUnreachable(err) {
+		q.slowRecipients.Store(event.Data.Recipient, nil)
+	} else {
+		q.slowRecipients.Delete(event.Data.Recipient)
+	}
+	return duration, err
+}
+
 // deliverEvents returns nil once each event of one block is acknowledged or stored. It waits for an unreachable
 // receiver without a limit, since no event is the cause of that.
 func (q *retryQueue) deliverEvents(ctx context.Context, events []*Event) error {
 	var hasFailure atomic.Bool
 	failures := listFailures(events, q.options.Concurrency, func(event *Event) error {
+		if _, isSlow := q.slowRecipients.Load(event.Data.Recipient); isSlow {
+			return context.DeadlineExceeded
+		}
 		remainingTime := cmp.Or(q.options.orderedRetryTime, defaultOrderedRetryTime)
 		for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-			duration, err := q.receiver.postEvent(ctx, event)
+			duration, err := q.postEvent(ctx, event, true)
 			if err == nil || ctx.Err() != nil {
 				return err
 			}
 			q.options.OnDelay(err)
 			if !isUnreachable(err) {
-				if remainingTime -= duration + delay; remainingTime < 0 || hasFailure.Load() || q.entryCount.Load() > 0 {
+				if remainingTime -= duration + max(delay, min(getPause(err), maxCountedPause)); remainingTime < 0 || hasFailure.Load() || q.entryCount.Load() > 0 {
 					hasFailure.Store(true)
 					return err
 				}
@@ -167,12 +185,12 @@ func (q *retryQueue) deliverEntry(ctx context.Context, path string) error {
 		q.reportFailure(ctx, path, err)
 		return nil
 	}
-	// Half of the requests stay free for new blocks.
+	// Half of the requests, or of the time, stay free for new blocks. A pause delays only the queue, since its cause may be this webhook.
 	entry.Events = listFailures(entry.Events, max(q.options.Concurrency/2, 1), func(event *Event) error {
-		_, err := q.receiver.postEvent(ctx, event)
+		duration, err := q.postEvent(ctx, event, false)
 		if err != nil {
 			q.reportFailure(ctx, path, err)
-			timing.Sleep(ctx, minRetryDelay)
+			timing.Sleep(ctx, max(minRetryDelay, duration, getPause(err)))
 		}
 		return err
 	})

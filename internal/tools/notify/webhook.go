@@ -86,8 +86,29 @@ func computeSignature(key []byte, id, timestamp string, body []byte) string {
 	return "v1," + base64.StdEncoding.EncodeToString(mac.Sum(nil))
 }
 
+// refusal is a response without a 2xx status. pause is the time that it asks for, or 0.
+type refusal struct {
+	status int
+	pause  time.Duration
+}
+
+func (r *refusal) Error() string {
+	if r.pause > 0 {
+		return fmt.Sprintf("the status is %d, with a pause of %s", r.status, r.pause.Round(time.Second))
+	}
+	return fmt.Sprintf("the status is %d, expected 2xx", r.status)
+}
+
+func getPause(err error) time.Duration {
+	if failure, ok := errors.AsType[*refusal](err); ok {
+		return failure.pause
+	}
+	return 0
+}
+
 // postEvent makes one attempt once a slot is free and the receiver's pause has ended, and returns the request's duration.
-func (w *webhook) postEvent(ctx context.Context, event *Event) (time.Duration, error) {
+// With mayPause, a pause that the response asks for applies to every request.
+func (w *webhook) postEvent(ctx context.Context, event *Event, mayPause bool) (time.Duration, error) {
 	body, err := json.Marshal(event)
 	if err != nil {
 		return 0, err
@@ -101,6 +122,9 @@ func (w *webhook) postEvent(ctx context.Context, event *Event) (time.Duration, e
 	}
 	startTime := time.Now()
 	if err = w.postMessage(ctx, event.Data.ID.String(), body); err != nil {
+		if mayPause {
+			w.extendPause(getPause(err))
+		}
 		err = fmt.Errorf("the webhook of payment %s in block %d failed: %w", event.Data.ID, event.Data.Number, err)
 	}
 	return time.Since(startTime), err
@@ -138,10 +162,7 @@ func (w *webhook) postMessage(ctx context.Context, id string, body []byte) error
 	if response.StatusCode/100 == 2 {
 		return nil
 	}
-	if pause := getRequestedPause(response); pause > 0 {
-		return fmt.Errorf("the status is %d, so all webhooks pause for %s", response.StatusCode, w.extendPause(pause).Round(time.Second))
-	}
-	return fmt.Errorf("the status is %d, expected 2xx", response.StatusCode)
+	return &refusal{response.StatusCode, getRequestedPause(response)}
 }
 
 // getRequestedPause reads Retry-After as seconds or as a date on the receiver's clock.

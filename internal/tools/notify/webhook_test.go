@@ -34,7 +34,7 @@ func TestReceiversPauseAppliesToEveryWebhook(t *testing.T) {
 				return &http.Response{StatusCode: refusal.status, Header: refusal.header, Body: io.NopCloser(strings.NewReader(""))}, nil
 			})}}
 			for amount := range uint64(2) {
-				_, _ = receiver.postEvent(t.Context(), &Event{Data: Payment{Amount: amount}})
+				_, _ = receiver.postEvent(t.Context(), &Event{Data: Payment{Amount: amount}}, true)
 			}
 			if pause := requestTimes[1].Sub(requestTimes[0]); pause != refusal.expected {
 				t.Errorf("%+v causes a pause of %s", refusal, pause)
