@@ -14,12 +14,17 @@ import (
 // its bond has closed. See BondRequest.Round.
 var ErrDepositSpent = errors.New("the key's deposit has been refused or repaid")
 
+// ErrKeysUnchecked reports that no endpoint served the queued deposits or the evidence. See BondRequest.AllowUnchecked.
+var ErrKeysUnchecked = errors.New("a key may have a queued deposit or a double vote")
+
 // BondRequest asks for one bond for each of a host's checker keys.
 type BondRequest struct {
 	NodeKey     protocol.PrivateKey
 	CheckerKeys []*bls.SecretKey
 	// Round counts the earlier bonds of these keys. An owner pays one deposit for each key and round, from any store.
 	Round uint64
+	// AllowUnchecked skips the search for queued deposits and evidence, which needs a producer or gateway that answers.
+	AllowUnchecked bool
 	// Fee, IsFeeExact and AllowHighFee are those of a PaymentRequest.
 	Fee                      uint64
 	IsFeeExact, AllowHighFee bool
@@ -82,13 +87,13 @@ func (c *Client) planDeposits(ctx context.Context, sender *Sender, request *Bond
 		}
 	}
 	var queued map[protocol.BLSKey]*Receipt
-	if len(unbondedKeys) > 0 {
+	if len(unbondedKeys) > 0 && !request.AllowUnchecked {
 		if err := c.checkNoEvidence(ctx, unbondedKeys); err != nil {
 			return nil, nil, err
 		}
 		var err error
 		if queued, err = c.listQueuedDeposits(ctx, bonds, unbondedKeys); err != nil {
-			return nil, nil, fmt.Errorf("reading the queued deposits: %w", err)
+			return nil, nil, fmt.Errorf("%w: reading the queued deposits: %w", ErrKeysUnchecked, err)
 		}
 	}
 	for _, secretKey := range request.CheckerKeys {

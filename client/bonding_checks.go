@@ -2,10 +2,8 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
-	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -13,21 +11,18 @@ import (
 const depositPageSize = 100
 
 // listQueuedDeposits returns the oldest valid deposit of each of keys that bonds has not collected, as far as the
-// producers' history reaches. Producers that deny the reads hide them, and so cannot censor a deposit.
+// producers' history reaches.
 func (c *Client) listQueuedDeposits(ctx context.Context, bonds *Bonds, keys map[protocol.BLSKey]bool) (map[protocol.BLSKey]*Receipt, error) {
 	receipts := map[protocol.BLSKey]*Receipt{}
-	if len(c.endpoints.listEndpoints(api.RoleProducer)) == 0 {
-		return receipts, nil
-	}
 	treasury, err := c.requestAccount(ctx, protocol.GetTreasuryAddress())
 	if treasury == nil {
-		return receipts, ignoreDenial(err)
+		return nil, err
 	}
 	// The treasury's nonce counts the executed deposits.
 	for count, cursor := bonds.Table.DepositCount, ""; count < treasury.Nonce; {
 		page, err := c.ListPayments(ctx, treasury.Address, cursor, depositPageSize)
 		if err != nil {
-			return receipts, ignoreDenial(err)
+			return nil, err
 		}
 		for _, receipt := range page.Receipts {
 			transfer := &receipt.Proof.Transfer
@@ -47,13 +42,6 @@ func (c *Client) listQueuedDeposits(ctx context.Context, bonds *Bonds, keys map[
 		}
 	}
 	return receipts, nil
-}
-
-func ignoreDenial(err error) error {
-	if errors.Is(err, errDenied) {
-		return nil
-	}
-	return err
 }
 
 // checkNoEvidence fails if a node serves a double vote of one of keys. Evidence never expires, so it would forfeit a new bond.
@@ -76,10 +64,12 @@ func (c *Client) checkNoEvidence(ctx context.Context, keys map[protocol.BLSKey]b
 			}
 		}
 	})
-	if err == nil && len(*heights) > 0 {
+	if err != nil {
+		return fmt.Errorf("%w: reading the evidence: %w", ErrKeysUnchecked, err)
+	} else if len(*heights) > 0 {
 		return fmt.Errorf("%w: a checker key voted twice at height %d, which forfeits every later bond of that key; bond new keys", protocol.ErrInvalid, (*heights)[0])
 	}
-	return ignoreDenial(err)
+	return nil
 }
 
 func (c *Client) provesDoubleVote(evidence *protocol.Evidence, keys map[protocol.BLSKey]bool) bool {

@@ -6,7 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sitarapay/bucketchain/api"
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
@@ -42,8 +44,15 @@ func TestKeyWithAQueuedDepositGetsNoSecondOne(t *testing.T) {
 		if _, err := bondCheckers(1, 0); !errors.Is(err, protocol.ErrInvalid) {
 			t.Errorf("another owner gets the error %v, expected ErrInvalid", err)
 		}
-		if count := f.GetLatestBlock().Accounts[protocol.GetTreasuryAddress().TrieKey()].Nonce; count != 122 {
-			t.Errorf("%d deposits executed, expected 122", count)
+		testapi.SetBehavior(testapi.Refuse(api.CodeNotFound), f.Producers...)
+		if _, err := bondCheckers(1, 0); !errors.Is(err, client.ErrKeysUnchecked) {
+			t.Errorf("without a producer the error is %v, expected ErrKeysUnchecked", err)
+		}
+		request.AllowUnchecked, request.CheckerKeys[0] = true, bls.DeriveSecretKey([32]byte{3})
+		_, err = bondCheckers(1, 0)
+		f.requireSuccess(err)
+		if count := f.GetLatestBlock().Accounts[protocol.GetTreasuryAddress().TrieKey()].Nonce; count != 123 {
+			t.Errorf("%d deposits executed, expected 123", count)
 		}
 	})
 }

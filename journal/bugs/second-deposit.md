@@ -11,6 +11,7 @@ A deposit counts only if both keys signed it, or anyone could block a key. A ver
 **A change of `bond_amount`.** An independent test of the clients found that a repeat then had other terms than the stored or searched deposit. The command blocked a dead deposit's retry, or advised `--round 1` for a queued one.
 A deposit's amount is no longer part of its terms, and only a spent deposit gets that advice.
 
-**Limits.** Producers that deny the reads, or have pruned the deposit's block, hide it. Refusing then would let them censor deposits.
+**Without a producer.** A first version skipped the search if producers denied it or none was configured, and failed without a way out if they were unreachable. An independent test showed both.
+The answer cannot be known then, so the command refuses and names `--allow-unchecked`. A deposit whose block is pruned stays hidden, because a refusal would recur at the end of every busy epoch.
 
 **Tests.** `TestKeyWithAQueuedDepositGetsNoSecondOne`, `TestDepositIsOneOrderAtAnyBondAmount` and `TestKeyWithADoubleVoteGetsNoDeposit`.

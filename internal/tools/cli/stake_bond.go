@@ -33,6 +33,7 @@ func newStakeBondCommand() *cobra.Command {
 	command.Flags().Var(&flags.fee, "fee", "the fee of each deposit (default: the going fee)")
 	declareAmountFlags(command, flags.network.readUnit, "fee")
 	command.Flags().BoolVar(&request.AllowHighFee, "allow-high-fee", false, "pay a fee above 10 times min_fee even if it reaches the amount")
+	command.Flags().BoolVar(&request.AllowUnchecked, "allow-unchecked", false, "do not search for a queued deposit or a double vote of the keys, as when only hosts answer")
 	command.Flags().DurationVar(&timeout, "timeout", defaultSendTimeout, "longest wait for the receipts")
 	requireFlags(command, "node-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -60,6 +61,8 @@ func newStakeBondCommand() *cobra.Command {
 			return err
 		})
 		switch {
+		case errors.Is(err, client.ErrKeysUnchecked):
+			return fmt.Errorf("%w; add a producer or gateway to --endpoints, or pass --allow-unchecked if these keys are new", err)
 		case bondings == nil:
 			return err
 		case errors.Is(err, client.ErrDepositSpent):
