@@ -19,9 +19,12 @@
 | A gateway's upstream | One of equal requests is in flight. A request for blocks cancels the last one |
 | Requests for blocks and bodies | Arriving bytes postpone the timeout, at most eightfold, which replaces a source that trickles. A late answer is still used. A slow answer shrinks the next request, down to one block |
 | Rebuilding from hosts | Repeats wait three times the time in which the last block got half of its transfers. That time also sizes the window, and selects one host for each bucket in place of two |
-| A gateway over 2 s behind | It asks no host while a source sends. Sources that do not reduce the lag in 10 s lose that for 30 s |
+| A gateway over 2 s behind | It asks no host while a source sends. Sources that supply under 1.5 times the chain's blocks in 10 s lose that for 30 s, unless it is slower with hosts |
 
 Dropping is message loss, which every exchange already retries, so no safety argument changes. A gateway that is current still asks hosts after 600 ms, whatever its sources send.
+
+An independent test of the fix found three regressions. A trickling source got 8 s of every rotation, so a slow answer now ranks its source last for eight times its duration.
+With a round trip of 600 ms, a request that had shrunk to one block never grew, so its size now follows the time from the first byte. Sources at 1.15 times the chain's rate kept idle hosts unused, hence the 1.5.
 
 **Rejected.**
 - Sending short IDs ahead of forwarded transfers. The receiver would request the transfers that are right behind them.
@@ -32,4 +35,4 @@ Dropping is message loss, which every exchange already retries, so no safety arg
 **Not changed.** Surveys repeat small messages, and epoch proofs are requested from a new sample of peers every 250 ms; only the copies at one peer are dropped. A frame that has begun on a mesh connection cannot be aborted without a new protocol version.
 
 **Tests.** `TestAnswerIsDroppedOnlyWhileAnEarlierOneIsQueued`, `TestEqualRequestsForBucketsShareOneAnswer`, `TestNewRequestForBlocksCancelsTheLastOne`, `TestRequestForBlocksLastsWhileItsAnswerArrives`,
-`TestFarGatewayAsksHostsOnlyIfItsSourcesDoNotReduceTheLag` and `TestRebuilderRequestsAtMostTwoCopiesOnASlowLink`. No fault scenario limits a link yet.
+`TestSlowSourceGetsLittleOfTheTimeAndRequestsGrowAgain`, `TestFarGatewayAsksHostsOnlyIfItsSourcesDoNotReduceTheLag` and `TestRebuilderRequestsAtMostTwoCopiesOnASlowLink`. No fault scenario limits a link yet.

@@ -5,9 +5,11 @@ import "time"
 const (
 	// farLag is the lag from which a gateway takes blocks from its sources or from hosts, and not from both.
 	farLag = 2 * time.Second
-	// Sources that keep sending have sourceTrialTime to reduce the lag. Otherwise hosts are asked too, for hostTurnTime.
-	sourceTrialTime = 10 * time.Second
-	hostTurnTime    = 30 * time.Second
+	// Sources that keep sending have one trialPeriod to supply 1.5 times the chain's blocks. Otherwise hosts are asked too,
+	// for hostTurnTime. A period that is a fifth slower with them shows that the own link is the limit, and ends that for hostPauseTime.
+	trialPeriod   = 10 * time.Second
+	hostTurnTime  = 3 * trialPeriod
+	hostPauseTime = 6 * trialPeriod
 )
 
 // progressSample holds the backlog's numbers at the start of a period, which lasts until the uptime end.
@@ -16,15 +18,27 @@ type progressSample struct {
 	end           time.Duration
 }
 
-// hasLagPersisted starts a new period if one has ended, and then reports whether the lag failed to decrease during it.
-func (s *Syncer) hasLagPersisted(sample *progressSample, period time.Duration) bool {
+// progress is the count of blocks that were committed in a period, and of those that became final.
+type progress struct{ committedCount, finalCount uint64 }
+
+// hostFallback is the state of sampleProgress. Its times are uptimes.
+type hostFallback struct {
+	shortSample, trialSample  progressSample
+	hostTurnEnd, hostPauseEnd time.Duration
+	// sourcesCount is the committedCount of the period before the hosts' turn.
+	sourcesCount uint64
+}
+
+// measureProgress starts a new period if one has ended, and returns its progress if the node was behind at its start.
+func (s *Syncer) measureProgress(sample *progressSample, period time.Duration) *progress {
 	if !s.IsTimerDue(&sample.end, period) {
-		return false
+		return nil
 	}
-	next, highest := s.Backlog.GetNextNumber(), s.Backlog.GetHighestNumber()
-	hasPersisted := next <= sample.highest && next-sample.next <= highest-sample.highest
-	sample.next, sample.highest = next, highest
-	return hasPersisted
+	previous := *sample
+	if sample.next, sample.highest = s.Backlog.GetNextNumber(), s.Backlog.GetHighestNumber(); sample.next > previous.highest {
+		return nil
+	}
+	return &progress{sample.next - previous.next, sample.highest - previous.highest}
 }
 
 // sampleProgress makes a gateway ask hosts unless its lag decreases, whatever its sources claim or send. Far behind,
@@ -33,18 +47,30 @@ func (s *Syncer) sampleProgress() {
 	if !s.IsGateway {
 		return
 	}
-	hasLagPersisted := s.hasLagPersisted(&s.shortSample, rebuildDelay)
+	short := s.measureProgress(&s.shortSample, rebuildDelay)
 	lag := time.Duration(s.Backlog.highest.Header.TimestampMS-s.Backlog.head.Header.TimestampMS) * time.Millisecond
-	isSourceSending := s.arrivalUptime > 0 && s.Uptime < s.arrivalUptime+rebuildDelay
-	if lag <= farLag || s.Backlog.GetHighestNumber() <= s.Backlog.GetNextNumber() || s.Uptime < s.hostTurnEnd {
+	isFar := lag > farLag && s.Backlog.GetHighestNumber() > s.Backlog.GetNextNumber()
+	if !isFar {
 		s.trialSample = progressSample{}
-	} else if s.hasLagPersisted(&s.trialSample, sourceTrialTime) && isSourceSending {
-		s.hostTurnEnd = s.Uptime + hostTurnTime
-	} else if isSourceSending {
-		s.rebuildEnd = 0
-		return
+	} else if trial := s.measureProgress(&s.trialSample, trialPeriod); trial != nil {
+		s.finishTrial(trial)
 	}
-	if hasLagPersisted {
+	switch isSourceSending := s.arrivalUptime > 0 && s.Uptime < s.arrivalUptime+rebuildDelay; {
+	case isFar && s.Uptime < s.hostTurnEnd:
 		s.extendRebuilding()
+	case isFar && isSourceSending:
+		s.rebuildEnd = 0
+	case short != nil && short.committedCount <= short.finalCount:
+		s.extendRebuilding()
+	}
+}
+
+func (s *Syncer) finishTrial(trial *progress) {
+	switch hadHostTurn := s.Uptime-trialPeriod/2 < s.hostTurnEnd; {
+	case hadHostTurn && s.sourcesCount > trial.finalCount && 5*trial.committedCount < 4*s.sourcesCount:
+		s.hostTurnEnd, s.hostPauseEnd = 0, s.Uptime+hostPauseTime
+	case hadHostTurn:
+	case trial.committedCount <= trial.finalCount || 2*trial.committedCount < 3*trial.finalCount && s.Uptime >= s.hostPauseEnd:
+		s.hostTurnEnd, s.sourcesCount = s.Uptime+hostTurnTime, trial.committedCount
 	}
 }

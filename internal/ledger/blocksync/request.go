@@ -1,6 +1,7 @@
 package blocksync
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
@@ -16,7 +17,7 @@ const (
 	maxBlocksPerRequest   = 128
 	maxTransfersPerAnswer = 16_000
 	// firstRequestSize is the block count of the first request, and at most that of one after a timeout. The count grows by half after each
-	// full answer within half of blocksTimeout, and shrinks after one that took longer than blocksTimeout, so that no answer occupies a slow link for long.
+	// full answer within half of blocksTimeout, and shrinks after one whose bytes took longer than blocksTimeout, so that no answer occupies a slow link for long.
 	firstRequestSize = 16
 )
 
@@ -28,8 +29,10 @@ type blocksRequester struct {
 	// arrivedSize is the last value of wire.GetArrivedSize, and arrivalUptime when a source last sent bytes of an answer.
 	arrivedSize   uint64
 	arrivalUptime time.Duration
-	timeoutCount  int
-	requestSize   uint64
+	// firstArrivalUptime is when the first bytes of the outstanding answer were seen, or 0.
+	firstArrivalUptime time.Duration
+	timeoutCount       int
+	requestSize        uint64
 	// lateRequests holds each source's request that has timed out. Its answer is still used if the blocks are missing.
 	lateRequests map[wire.Peer]*wire.BlocksRequest
 }
@@ -37,7 +40,7 @@ type blocksRequester struct {
 func (s *Syncer) getTimeout() time.Duration { return blocksTimeout << s.timeoutCount }
 
 func (s *Syncer) requestBlocks(first, count uint64) {
-	s.request, s.sentUptime, s.arrivedSize = &wire.BlocksRequest{FirstNumber: first, Count: uint32(count)}, s.Uptime, 0
+	s.request, s.sentUptime, s.arrivedSize, s.firstArrivalUptime = &wire.BlocksRequest{FirstNumber: first, Count: uint32(count)}, s.Uptime, 0, 0
 	s.Network.Send(s.request, s.sources.current)
 }
 
@@ -47,14 +50,15 @@ func (s *Syncer) expireRequest() {
 		return
 	}
 	if size := wire.GetArrivedSize(s.Network, s.sources.current, (*wire.Blocks)(nil)); size != s.arrivedSize && size != 0 {
-		s.arrivedSize, s.arrivalUptime = size, s.Uptime
+		s.arrivedSize, s.arrivalUptime, s.firstArrivalUptime = size, s.Uptime, cmp.Or(s.firstArrivalUptime, s.Uptime)
 	}
 	if s.Uptime < min(max(s.sentUptime, s.arrivalUptime)+s.getTimeout(), s.sentUptime+maxArrivalTimeouts*s.getTimeout()) {
 		return
 	}
 	s.sources.reportTimeout(s.Uptime - s.sentUptime)
-	if s.requestSize = min(s.requestSize, firstRequestSize); s.arrivalUptime > s.sentUptime {
+	if s.requestSize = min(s.requestSize, firstRequestSize); s.firstArrivalUptime > 0 {
 		s.requestSize = 1
+		s.sources.reportSlowAnswer(s.Uptime - s.sentUptime)
 	}
 	s.lateRequests[s.sources.current], s.request, s.timeoutCount = s.request, nil, min(s.timeoutCount+1, maxTimeoutDoublings)
 }
@@ -89,7 +93,7 @@ func (s *Syncer) handleBlocks(sender wire.Peer, answer *wire.Blocks) {
 
 // finishRequest adapts the timeout and the next request to an answer with blockCount blocks.
 func (s *Syncer) finishRequest(blockCount uint64) {
-	duration, hasArrivedInParts := s.Uptime-s.sentUptime, s.arrivalUptime > s.sentUptime
+	duration, transferTime := s.Uptime-s.sentUptime, s.Uptime-cmp.Or(s.firstArrivalUptime, s.Uptime)
 	if s.request = nil; s.timeoutCount > 0 && duration < s.getTimeout()/4 {
 		s.timeoutCount--
 	}
@@ -97,9 +101,10 @@ func (s *Syncer) finishRequest(blockCount uint64) {
 		s.arrivalUptime = s.Uptime
 	}
 	switch {
-	case blockCount >= s.requestSize && duration < blocksTimeout/2:
+	case blockCount >= s.requestSize && (duration < blocksTimeout/2 || transferTime < blocksTimeout/2 && s.requestSize < firstRequestSize):
 		s.requestSize = min(s.requestSize+max(s.requestSize/2, 1), maxBlocksPerRequest)
-	case hasArrivedInParts && duration > blocksTimeout:
-		s.requestSize = max(min(blockCount, s.requestSize)*uint64(blocksTimeout)/uint64(duration), 1)
+	case transferTime > blocksTimeout:
+		s.sources.reportSlowAnswer(transferTime)
+		s.requestSize = max(min(blockCount, s.requestSize)*uint64(blocksTimeout)/uint64(transferTime), 1)
 	}
 }

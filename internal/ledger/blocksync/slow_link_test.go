@@ -60,23 +60,23 @@ func TestRequestForBlocksLastsWhileItsAnswerArrives(t *testing.T) {
 	}
 }
 
-// The gateway is a minute behind, and its source keeps sending. Each answer takes 3 s, and has blockCount blocks.
+// The gateway is a minute behind, and its source keeps sending. It supplies blockCount blocks in 3 s.
 func TestFarGatewayAsksHostsOnlyIfItsSourcesDoNotReduceTheLag(t *testing.T) {
 	newCertificate := func(number uint64) *protocol.Certificate {
 		return &protocol.Certificate{Header: protocol.Header{Number: number, TimestampMS: 1000 * number}}
 	}
-	for blockCount, isHostNeeded := range map[uint64]bool{0: true, 2: true, 6: false} {
+	for blockCount, isHostNeeded := range map[uint64]bool{0: true, 2: true, 4: true, 6: false} {
 		s, rebuildTime := newLinkSyncer(&slowLink{}), time.Duration(0)
 		for ; s.Uptime < 40*time.Second; s.Uptime += tickInterval {
 			s.Backlog.Add(newCertificate(60 + uint64(s.Uptime/time.Second)))
-			s.Backlog.Advance(newCertificate(blockCount * uint64(s.Uptime/(3*time.Second))))
+			s.Backlog.Advance(newCertificate(blockCount * uint64(s.Uptime) / uint64(3*time.Second)))
 			s.arrivalUptime = s.Uptime
 			if s.sampleProgress(); s.IsRebuilding() {
 				rebuildTime += tickInterval
 			}
 		}
 		if isHostNeeded && rebuildTime < 25*time.Second || !isHostNeeded && rebuildTime > 0 {
-			t.Errorf("with %d blocks in each answer, hosts were asked for %s", blockCount, rebuildTime)
+			t.Errorf("with %d blocks in 3 s, hosts were asked for %s", blockCount, rebuildTime)
 		}
 	}
 }
@@ -114,5 +114,30 @@ func TestRebuilderRequestsAtMostTwoCopiesOnASlowLink(t *testing.T) {
 				t.Fatalf("over two copies of %d blocks were requested", blockCount)
 			}
 		}
+	}
+}
+
+// Source 0 takes 3 s for a block, and source 1 takes 200 ms. Each answer starts after 600 ms.
+func TestSlowSourceGetsLittleOfTheTimeAndRequestsGrowAgain(t *testing.T) {
+	link := &slowLink{}
+	s, blockCount := newLinkSyncer(link), uint64(0)
+	s.Sources, s.GetClaim = []wire.Peer{0, 1}, func(wire.Peer) *wire.Heartbeat { return &wire.Heartbeat{} }
+	for s.Uptime < 2*time.Minute {
+		s.sources.selectNext(func(*wire.Heartbeat) bool { return true })
+		count := s.requestSize
+		s.requestBlocks(1, count)
+		firstByte := s.Uptime + 600*time.Millisecond
+		for end := firstByte + time.Duration(count)*[]time.Duration{3 * time.Second, 200 * time.Millisecond}[s.sources.current]; s.request != nil; s.expireRequest() {
+			if s.Uptime += tickInterval; s.Uptime >= end {
+				s.finishRequest(count)
+				blockCount += count
+			} else if s.Uptime >= firstByte {
+				link.arrivedSize++
+			}
+		}
+		link.arrivedSize = 0
+	}
+	if blockCount < 200 {
+		t.Errorf("%d blocks arrived in 2 minutes, expected at least 200", blockCount)
 	}
 }

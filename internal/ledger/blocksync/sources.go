@@ -13,6 +13,8 @@ const (
 	// A source is not asked for blocks or snapshots for these durations after a timeout, and after invalid data.
 	timeoutBackoff         = 3 * time.Second
 	invalidResponseBackoff = 30 * time.Second
+	// slowAnswerFactor times the duration of a slow answer is the time for which other sources are preferred.
+	slowAnswerFactor = 8
 	// rebuiltSource is the source of a block that was rebuilt from hosts.
 	rebuiltSource wire.Peer = -1
 )
@@ -22,6 +24,8 @@ type sources struct {
 	*Options
 	current wire.Peer
 	states  map[wire.Peer]sourceState
+	// slowEnds holds the uptime until which each source counts as slow.
+	slowEnds map[wire.Peer]time.Duration
 }
 
 type sourceState struct {
@@ -31,16 +35,30 @@ type sourceState struct {
 }
 
 // selectNext sets current to the next available source whose claim matches, and reports whether there is one.
-func (s *sources) selectNext(matches func(*wire.Heartbeat) bool) bool {
+// If all of them are slow, as behind a slow link, it takes the one that is so for the shortest time.
+func (s *sources) selectNext(matches func(*wire.Heartbeat) bool) (exists bool) {
 	start := slices.Index(s.Sources, s.current) + 1
 	for offset := range s.Sources {
 		source := s.Sources[(start+offset)%len(s.Sources)]
-		if claim := s.GetClaim(source); claim != nil && s.Uptime >= s.states[source].backoffEnd && matches(claim) {
-			s.current = source
-			return true
+		if claim := s.GetClaim(source); claim == nil || s.Uptime < s.states[source].backoffEnd || !matches(claim) {
+			continue
+		}
+		if !exists || s.slowEnds[source] < s.slowEnds[s.current] {
+			s.current, exists = source, true
+		}
+		if s.Uptime >= s.slowEnds[source] {
+			break
 		}
 	}
-	return false
+	return exists
+}
+
+// reportSlowAnswer records that the bytes of an answer of current took duration.
+func (s *sources) reportSlowAnswer(duration time.Duration) {
+	if s.slowEnds == nil {
+		s.slowEnds = map[wire.Peer]time.Duration{}
+	}
+	s.slowEnds[s.current] = s.Uptime + slowAnswerFactor*duration
 }
 
 // reportTimeout records that current gave no answer within timeout.

@@ -88,9 +88,7 @@ type Syncer struct {
 	recordedNumber uint64
 	// rebuildEnd is the uptime until which hosts are asked for blocks.
 	rebuildEnd time.Duration
-	// shortSample, trialSample and the uptime hostTurnEnd belong to sampleProgress.
-	shortSample, trialSample progressSample
-	hostTurnEnd              time.Duration
+	hostFallback
 
 	download *download
 	// slowDownloadCount is the count of consecutive downloads that were too slow.
