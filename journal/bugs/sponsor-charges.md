@@ -8,7 +8,7 @@
 | Refusals for lack of funds used up the limits | The charge preceded the check of the balance | The signatures are made first, and leave after the charge is synced |
 | An old request was posted in a later period | Nothing checked that it could still execute | An expired transfer, or one with a used nonce, is not charged |
 | The state directory was lost | A missing log was an empty one | If the account's `sponsored_count` is above 0, the period counts as used up. `--ignore-lost-state` overrides that |
-| A malformed or missing file of accounts kept removed ones | An error left the set unchanged | The set has exactly the readable rows. Other accounts get 503, which wallets retry |
+| A malformed or missing file of accounts kept removed ones | An error left the set unchanged | The set has exactly the readable rows. Other accounts get 503, which wallets retry. A first version stopped at a malformed row of a table, which an independent test showed |
 
 **Rejected.** Refusing a dead transfer: a wallet whose nonce another device took expects `nonce_used` from a node, and would report the sponsor's refusal instead. Its signature is worthless, so it is given.
 Rebuilding a lost log from the sponsor's statement: it lacks signatures that have not executed, and a day of 3 million users does not fit in memory.

@@ -68,6 +68,11 @@ func (r *Row) NewError(column, problem string) error {
 // It stops at the first error.
 // An error may concern an earlier row, so the caller acts on no row until Read has returned nil.
 func Read(input io.Reader, columns []Column, visit func(*Row) error) error {
+	return ReadSkipping(input, columns, visit, func(err error) error { return err })
+}
+
+// ReadSkipping is Read, but passes the error of a malformed row to onMalformed, and continues if that returns nil.
+func ReadSkipping(input io.Reader, columns []Column, visit func(*Row) error, onMalformed func(error) error) error {
 	text := transform.NewReader(input, transform.Chain(unicode.BOMOverride(transform.Nop), &newlineNormalizer{}))
 	buffered := bufio.NewReaderSize(text, maxPreambleSize)
 	preamble, err := buffered.Peek(maxPreambleSize)
@@ -87,30 +92,40 @@ func Read(input io.Reader, columns []Column, visit func(*Row) error) error {
 	for {
 		startOffset := reader.InputOffset()
 		fields, err := reader.Read()
+		row.source = source.Next(int(reader.InputOffset() - startOffset))
 		if parseError := (*csv.ParseError)(nil); errors.As(err, &parseError) {
-			return &Error{Line: header.line + parseError.StartLine, Message: fmt.Sprintf("%v; enclose the whole value in quotes and double each quote in it", parseError.Err)}
+			err = &Error{Line: header.line + parseError.StartLine, Message: fmt.Sprintf("%v; enclose the whole value in quotes and double each quote in it", parseError.Err)}
 		} else if errors.Is(err, io.EOF) {
 			return row.checkAssumptions()
 		} else if err != nil {
 			return err
+		} else {
+			line, _ := reader.FieldPos(0)
+			row.Line = header.line + line
+			err = row.setFields(fields)
 		}
-		line, _ := reader.FieldPos(0)
-		row.Line, row.source = header.line+line, source.Next(int(reader.InputOffset()-startOffset))
-		if slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(field, "\n") && isDataRow(field, columns) }) {
-			return &Error{Line: row.Line, Message: `a quoted value continues on the next line and contains another row; remove the stray quotes, or write a single quote as """"`}
+		if err != nil {
+			err = onMalformed(err)
+		} else if row.fields != nil {
+			err = visit(&row)
 		}
-		values := trimFields(fields)
-		if len(values) == 0 {
-			continue
-		}
-		if err := header.checkValues(&row, values); err != nil {
-			return err
-		}
-		row.fields = fields[:min(len(fields), len(header.names))]
-		if err := visit(&row); err != nil {
+		if err != nil {
 			return err
 		}
 	}
+}
+
+// setFields leaves an empty row without fields.
+func (r *Row) setFields(fields []string) error {
+	if slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(field, "\n") && isDataRow(field, r.columns) }) {
+		return &Error{Line: r.Line, Message: `a quoted value continues on the next line and contains another row; remove the stray quotes, or write a single quote as """"`}
+	}
+	values := trimFields(fields)
+	if r.fields = nil; len(values) == 0 {
+		return nil
+	}
+	r.fields = fields[:min(len(fields), len(r.header.names))]
+	return r.header.checkValues(r, values)
 }
 
 func newCSVReader(input io.Reader, delimiter rune) *csv.Reader {

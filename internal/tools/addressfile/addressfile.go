@@ -159,7 +159,10 @@ func (s *Set) parseText(content []byte) {
 	var tableError error
 	if isTable {
 		tableError = s.parseTable(text)
-	} else {
+	}
+	// A text without a header may be a list under a comment.
+	if !isTable || tableError != nil && p.rowCount == 0 {
+		p.err = cmp.Or(p.err, tableError)
 		lineNumber := p.lineCount
 		for line := range strings.Lines(text) {
 			if lineNumber++; trimValue(line) != "" {
@@ -172,11 +175,12 @@ func (s *Set) parseText(content []byte) {
 	p.isExtensible = tableError == nil && p.rowCount > 0 && bytes.HasSuffix(content, []byte("\n"))
 }
 
-// parseTable returns a fault after which no row can be read.
+// parseTable returns the first fault in the structure of the table.
 func (s *Set) parseTable(text string) error {
 	p := &s.parsed
 	lineOffset := p.lineCount - strings.Count(p.header, "\n")
-	err := csvtable.Read(io.MultiReader(strings.NewReader(p.header), strings.NewReader(text)), columns, func(row *csvtable.Row) error {
+	var rowError error
+	err := csvtable.ReadSkipping(io.MultiReader(strings.NewReader(p.header), strings.NewReader(text)), columns, func(row *csvtable.Row) error {
 		if p.header == "" {
 			p.header = strings.Join(strings.SplitAfterN(text, "\n", row.Line)[:row.Line-1], "")
 		}
@@ -185,7 +189,11 @@ func (s *Set) parseTable(text string) error {
 			s.addAddress(row.Line+lineOffset, value)
 		}
 		return nil
+	}, func(err error) error {
+		rowError = cmp.Or(rowError, err)
+		return nil
 	})
+	err = cmp.Or(rowError, err)
 	if failure, ok := errors.AsType[*csvtable.Error](err); ok {
 		failure.Line += lineOffset
 	}

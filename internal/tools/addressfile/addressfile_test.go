@@ -100,3 +100,17 @@ func FuzzAddressFile(f *testing.F) {
 		}
 	})
 }
+
+func TestMalformedRowHidesNoOtherRow(t *testing.T) {
+	first, second := protocol.Address{1}.String(), protocol.Address{2}.String()
+	for _, content := range []string{
+		"address,name\n" + first + ",Asha\n" + protocol.Address{3}.String() + ",Rao, Ravi\n" + second + ",Mira\n",
+		"address,name\n" + first + ",Asha\nx,Ravi \"Rao\"\n" + second + ",Mira\n",
+		"# users\n" + first + "\n" + second + "\n",
+	} {
+		set := &Set{}
+		if set.replaceText([]byte(content)); set.parsed.err == nil || set.Len() != 2 {
+			t.Errorf("%q gives %d addresses and the error %v, expected 2 and an error", content, set.Len(), set.parsed.err)
+		}
+	}
+}
