@@ -196,16 +196,24 @@ func TestShortStepIsNotAdoptedFromProducersThatRestartDuringIt(t *testing.T) {
 
 func TestEpochsEndOnTimeAfterAShortStepOfAllClocks(t *testing.T) {
 	const epochDuration = 16 * time.Second
-	n := newNetwork(t, 4, func(options *testchain.Options) { options.EpochDuration = epochDuration })
-	for index := range n.nodes {
-		n.start(index)
-	}
-	n.waitForBlocks(5, 20*time.Second)
-	setClockOffset(n.nodes, 30*24*time.Hour)
-	n.runFor(3 * time.Second)
-	setClockOffset(n.nodes, 0)
-	n.runFor(5 * epochDuration)
-	if index := n.nodes[0].records.Epochs.Chain.GetLatestEpoch().Index; index < 4 {
-		t.Errorf("the latest epoch is %d after 5 epoch durations, expected at least 4", index)
+	for name, restartsProducer := range map[string]bool{"running": false, "restart": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 4, func(options *testchain.Options) { options.EpochDuration = epochDuration })
+			for index := range n.nodes {
+				n.start(index)
+			}
+			n.waitForBlocks(5, 20*time.Second)
+			setClockOffset(n.nodes, 30*24*time.Hour)
+			if restartsProducer {
+				n.crash(0)
+				n.start(0)
+			}
+			n.runFor(8 * time.Second)
+			setClockOffset(n.nodes, 0)
+			n.runFor(5 * epochDuration)
+			if index := n.nodes[1].records.Epochs.Chain.GetLatestEpoch().Index; index < 4 {
+				t.Errorf("the latest epoch is %d after 5 epoch durations, expected at least 4", index)
+			}
+		})
 	}
 }

@@ -54,6 +54,13 @@ func newHistory() *testchain.History {
 	}
 	history.AnnounceEpoch(collecting)
 	history.ReachLatestEpoch()
+	// The snapshot of the next update is as recent as that of a running chain.
+	epoch := history.Chain.GetLatestEpoch()
+	setTimestamp := func(header *protocol.Header) {
+		header.TimestampMS = epoch.Record.TimestampMS + 2*epoch.Configuration.EpochDurationMS
+	}
+	block := history.BuildEditedBlock(history.AddBlock(), testchain.Edits{Header: setTimestamp})
+	history.Blocks = append(history.Blocks, block)
 	return history
 }
 
@@ -173,6 +180,7 @@ func TestHostWithoutAHostConnectionApprovesOnceNoneIsExpectedOrTheUpdateIsOverdu
 	}{
 		"dead host of the pool":                 {true, duration - 1, 0},
 		"dead host of the pool, overdue update": {true, duration, 1},
+		"far ahead of the snapshot":             {false, 2 * duration, 0},
 		"dead host outside the pool":            {false, 0, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
