@@ -13,3 +13,6 @@
 **Cost.** A signer that reports a locked device with a plain error now loses that payment from the queue, and the call throws. It should throw `unavailable`.
 
 **Test.** `a payment that the signer declines in its turn leaves the queue`.
+
+**A regression.** An independent test of the fix found that a signer which closes its prompt at the timeout, and rejects with its own error, counted as declining, so a queued payment was deleted.
+An error after the abort is now `unavailable` (`a signer that rejects because the wait has ended has not declined`).

@@ -230,6 +230,14 @@ test('a payment that the signer declines in its turn leaves the queue, and resum
   assert.deepEqual([await wallet.getPayment('order-30'), (await wallet.getPayment('order-40'))?.state], [undefined, 'queued']);
 });
 
+test('a signer that rejects because the wait has ended has not declined', async () => {
+  const signMessage: Signer['signMessage'] = (_, __, signal) => new Promise((___, reject) => signal?.addEventListener('abort', () => { reject(new Error('the prompt was closed')); }));
+  const wallet = new Wallet(await createNetwork().openClient(), { publicKey: getTestSigner(0).publicKey, signMessage });
+  assert.equal((await wallet.send(ORDER, { timeoutMs: 1000 })).state, 'queued');
+  await wallet.resumePayments({ timeoutMs: 1000 });
+  assert.equal((await wallet.getPayment(ORDER.idempotencyKey))?.state, 'queued');
+});
+
 test('no changed character of a file changes its payment', async () => {
   const prepared = await preparePayment(createNetwork(), ORDER);
   const text = formatPreparedPayment(prepared);

@@ -39,7 +39,12 @@ async function mapWithinDuration<T, R>(values: T[], durationMs: number, operatio
 async function requestSignatureUntilAbort(signer: Signer, context: SigningContext, signal: AbortSignal): Promise<Uint8Array> {
   const scope = createDeadline(Infinity, signal);
   const abandonSigner = () => Promise.reject(new BucketchainError('unavailable', 'the wait ended before the signer answered, and nothing was sent'));
-  const signMessage = (message: Uint8Array) => Promise.race([signer.signMessage(message, context, scope.signal), waitForAbort(scope.signal).then(abandonSigner)]);
+  const signMessage = (message: Uint8Array) => Promise.race([signer.signMessage(message, context, scope.signal), waitForAbort(scope.signal).then(abandonSigner)])
+    // A signer that closes its prompt at the abort has not declined.
+    .catch((error: unknown) => {
+      if (signal.aborted) return abandonSigner();
+      throw error;
+    });
   return requestSignature(signer, context, signMessage).finally(scope.cancel);
 }
 
