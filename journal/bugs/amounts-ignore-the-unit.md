@@ -17,3 +17,6 @@ Accepting `12.5`: the program that writes it writes `12` for 12.00. Refusing a c
 **Cost.** On a chain with decimals, a file of counts formatted as `2500.00` is now refused. An amount with a unit takes one more request.
 
 **Tests.** `TestPrintedAmountIsReadExactlyAndWithoutItsUnitNeverAsAnother`, `TestAmountWithSeveralReadingsOrNoneIsRefused`, `TestBatchAmountsFollowTheUnitOrAreRefused`, `TestCommandsTakeAndShowAmountsInTheChainsUnit` and `TestEveryAmountFlagTakesTheUnit`.
+
+**Without endpoints.** An independent test of the fix ran `wallet request --amount 2500.00` offline, on a chain that got its unit after the genesis. It requested 2500 of the smallest unit.
+An offline command that has seen no unit now takes only whole numbers (`TestOfflineCommandThatHasSeenNoUnitTakesOnlyWholeNumbers`).

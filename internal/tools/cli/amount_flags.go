@@ -94,10 +94,13 @@ func (f *walletNetworkFlags) newUnitReader(command *cobra.Command) func() (proto
 			if err == nil && !isOffline {
 				_, err = lightClient.RefreshLatestCertificate(ctx)
 			}
-			if err == nil {
-				unit = lightClient.Chain().GetUnit()
+			if err != nil {
+				return err
 			}
-			return err
+			if unit = lightClient.Chain().GetUnit(); isOffline && unit == (protocol.Unit{}) {
+				return errors.New("this state directory has seen none, and the chain may have set one since; pass --endpoints")
+			}
+			return nil
 		}); err != nil {
 			return unit, fmt.Errorf("reading the chain's unit, which a whole count of the smallest unit does not need: %w", err)
 		}

@@ -63,3 +63,11 @@ func TestEveryAmountFlagTakesTheUnit(t *testing.T) {
 	}
 	checkFlags(NewRootCommand())
 }
+
+func TestOfflineCommandThatHasSeenNoUnitTakesOnlyWholeNumbers(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, testchain.New(testapi.NewOptions()))
+	arguments := buildArguments("wallet request --test-account 1 --reference a", f.genesisFlags, "--state-dir", t.TempDir(), "--amount")
+	f.requireFailure("pass --endpoints", append(arguments[:len(arguments):len(arguments)], "2500.00"))
+	f.requireOutput(append(arguments, "2500"))
+}
