@@ -180,7 +180,7 @@ func TestHostWithoutAHostConnectionApprovesOnceNoneIsExpectedOrTheUpdateIsOverdu
 	}{
 		"dead host of the pool":                 {true, duration - 1, 0},
 		"dead host of the pool, overdue update": {true, duration, 1},
-		"far ahead of the snapshot":             {false, 2 * duration, 0},
+		"far ahead of the snapshot":             {false, 100 * duration, 0},
 		"dead host outside the pool":            {false, 0, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
