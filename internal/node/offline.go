@@ -148,6 +148,7 @@ func useStoppedLedger(ctx context.Context, configuration *config.Config, use fun
 	if err := p.openStorage(api.RoleProducer); err != nil {
 		return err
 	}
+	p.records.RetainAllCertificates() // The node's flags may keep more than configuration does.
 	chain = p.records.Epochs.SelectChain(chain)
 	stored, err := producer.OpenLedger(producer.Options{
 		Chain: chain, FileSystem: p.directory, Database: p.database, Records: p.records, Logger: p.logger, Settings: configuration.Producer,
