@@ -86,7 +86,8 @@ func (r *roster) addEpochs(epochs []*protocol.Epoch) {
 		last--
 	}
 	r.joinedPeers, r.joinedIDs = map[uint32]wire.Peer{}, map[wire.Peer]uint32{}
-	for _, epoch := range r.epochs[max(0, last+1-admittedEpochCount):] {
+	firstAdmitted := max(0, last+1-admittedEpochCount)
+	for _, epoch := range r.epochs[firstAdmitted:] {
 		peers := epoch.peers
 		if !epoch.HasKnownHosts() {
 			peers = epoch.ProducerPeers
@@ -94,7 +95,7 @@ func (r *roster) addEpochs(epochs []*protocol.Epoch) {
 		for _, peer := range peers {
 			r.admitPeer(peer)
 		}
-		r.admitJoinedBonds(epoch)
+		r.admitJoinedBonds(epoch, firstAdmitted)
 	}
 	joined := r.assignProducerIDs()
 	for _, peer := range r.laterProducers {
@@ -119,17 +120,23 @@ func (r *roster) bindEpoch(epoch *protocol.Epoch) *Epoch {
 }
 
 // admitJoinedBonds prefers the ID of a host's oldest bond in the latest table, which lagging nodes most likely know.
-func (r *roster) admitJoinedBonds(epoch *Epoch) {
+func (r *roster) admitJoinedBonds(epoch *Epoch, firstAdmitted int) {
 	genesis := r.epochs[0]
 	for _, bond := range slices.Backward(epoch.ListJoinedBonds()) {
 		peer, exists := r.peers[bond.NodeKey]
-		if !exists {
+		if !exists || r.isFormerProducer(peer, firstAdmitted) {
 			peer = r.putMember(NewJoinedHost(bond.NodeKey))
 		}
 		r.admitPeer(peer)
 		id := uint32(len(genesis.peers)) + uint32(bond.ID-uint64(genesis.CheckerCount))
 		r.joinedPeers[id], r.joinedIDs[peer] = peer, id
 	}
+}
+
+// isFormerProducer reports whether peer has the role of a producer only from epochs before the index firstAdmitted.
+func (r *roster) isFormerProducer(peer wire.Peer, firstAdmitted int) bool {
+	hasProducer := func(epoch *Epoch) bool { return epoch.IsProducer(peer) }
+	return r.members[peer].Role == RoleProducer && slices.ContainsFunc(r.epochs[:firstAdmitted], hasProducer) && !slices.ContainsFunc(r.epochs[firstAdmitted:], hasProducer)
 }
 
 // assignProducerIDs depends only on the epoch records, which every node keeps. It returns the producers that the genesis lacks.

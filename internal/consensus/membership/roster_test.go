@@ -113,3 +113,21 @@ func TestLaterProducerOfTheAddressBookIsAnUplinkWithoutAnIndex(t *testing.T) {
 		t.Errorf("the uplinks are %v, expected %d; or a role has changed", overlay.GetUplinks(firstHost), producer)
 	}
 }
+
+func TestReplacedProducerWithAWaitingBondIsAHost(t *testing.T) {
+	changes := newPoolChanges()
+	directory, configuration := NewChainDirectory(changes.Live), *changes.Live.GetLatestEpoch().Configuration
+	const replaced = wire.Peer(0)
+	bond, _, _ := testchain.NewBond(genesisCheckerCount, protocol.BondWaiting)
+	bond.NodeKey, configuration.Producers = configuration.Producers[replaced].NodeKey, slices.Clone(configuration.Producers)
+	configuration.Sequence, configuration.Producers[replaced].NodeKey = 1, protocol.PublicKey{1}
+	bonds := append(changes.CopyBonds(), bond)
+	changes.AddConfiguredEpoch(bonds, &configuration)
+	// It stays a producer while an admitted epoch has it as one.
+	for age, isProducer := range []bool{true, true, false, false} {
+		if directory.IsProducer(replaced) != isProducer || slices.Contains(directory.ListProducers(), replaced) != isProducer || slices.Contains(directory.ListHosts(), replaced) == isProducer {
+			t.Errorf("%d epochs after the replacement, the producers are %v and the hosts %v", age, directory.ListProducers(), directory.ListHosts())
+		}
+		changes.AddEpoch(bonds)
+	}
+}

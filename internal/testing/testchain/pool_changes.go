@@ -35,10 +35,16 @@ func (c *PoolChanges) CopyBonds() []protocol.Bond {
 
 // AddEpoch appends an epoch whose table has bonds.
 func (c *PoolChanges) AddEpoch(bonds []protocol.Bond) *protocol.Epoch {
+	return c.AddConfiguredEpoch(bonds, nil)
+}
+
+// AddConfiguredEpoch is AddEpoch with a new configuration, unless that is nil.
+func (c *PoolChanges) AddConfiguredEpoch(bonds []protocol.Bond, configuration *protocol.Configuration) *protocol.Epoch {
 	previous, index := c.States[len(c.States)-1], uint64(len(c.States))
 	state := &protocol.EpochState{Table: protocol.BondTable{Bonds: bonds}}
 	state.Record = protocol.EpochRecord{
 		PreviousHash: previous.Record.Hash(), Index: index, FirstNumber: (index - 1) * changedEpochLength, TableHash: state.Table.Hash(), PayoutsHash: state.Payouts.Hash(),
+		Configuration: configuration,
 	}
 	previousKeys, keys := listPoolKeys(previous.Table.Bonds), listPoolKeys(bonds)
 	for checker, key := range previousKeys {
