@@ -57,8 +57,9 @@ func (f *forwarder) forwardTransfers(table *pendingTable) {
 		}), queue, class, limit)
 	}
 	for _, target := range targets {
-		if candidates := f.selectListable(target.slot, target.unsent); len(candidates) > 0 {
-			f.SendOrDeliver(&wire.ListForward{Slot: target.slot, Author: target.author, Candidates: candidates}, f.getAuthorPeer(target.slot, target.author))
+		forward := &wire.ListForward{Slot: target.slot, Author: target.author, Candidates: f.selectListable(target.slot, target.unsent)}
+		for _, part := range forward.SplitBySize() {
+			f.SendOrDeliver(part, f.getAuthorPeer(target.slot, target.author))
 		}
 		target.unsent = nil
 	}

@@ -113,6 +113,28 @@ type ListForward struct {
 	Candidates []ListCandidate
 }
 
+// SplitBySize divides the candidates, in order, among messages within the size limit. Each proof of funds has its own copy of a
+// certificate, whose size grows with the pool and its backup committees.
+func (f *ListForward) SplitBySize() (parts []*ListForward) {
+	const candidateOverhead = 32
+	certificateSizes, freeSize := map[*protocol.Certificate]int{nil: 0}, 0
+	for _, candidate := range f.Candidates {
+		if _, isKnown := certificateSizes[candidate.FundsCertificate]; !isKnown {
+			certificateSizes[candidate.FundsCertificate] = len(protocol.Encode(candidate.FundsCertificate))
+		}
+		size := candidateOverhead + protocol.MaxVersion3TransferSize + certificateSizes[candidate.FundsCertificate]
+		if candidate.FundsProof != nil {
+			size += len(protocol.Encode(candidate.FundsProof))
+		}
+		if size > freeSize {
+			parts, freeSize = append(parts, &ListForward{Slot: f.Slot, Author: f.Author}), mediumMessageSize-smallMessageSize
+		}
+		last := parts[len(parts)-1]
+		last.Candidates, freeSize = append(last.Candidates, candidate), freeSize-size
+	}
+	return parts
+}
+
 // ListCandidate is a transfer with an optional proof of its sender's funds.
 type ListCandidate struct {
 	Transfer         protocol.Transfer
