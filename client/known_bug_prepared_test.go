@@ -30,12 +30,12 @@ func TestKnownBugAnotherStorePaysAnOrderThatIsPreparedForALaterNonce(t *testing.
 func TestKnownBugSubmissionOfALateRequestPaymentSucceeds(t *testing.T) {
 	virtualnet.Run(t, func(t *testing.T) {
 		f := newFixtureWithInterval(t, time.Second)
-		invoice := f.newInvoice(time.Minute)
+		invoice := f.newInvoice(15 * time.Second)
 		request, err := f.openClient().BuildInvoiceRequest(invoice)
 		f.requireSuccess(err)
 		prepared := f.preparePayment(request, client.BuildOptions{})
 		f.SetHalted(true)
-		time.Sleep(2 * time.Minute)
+		time.Sleep(20 * time.Second)
 		f.SetHalted(false)
 		payment, err := f.openClient().SubmitPayment(f.ctx, prepared, client.SubmitOptions{})
 		var disagreement error
