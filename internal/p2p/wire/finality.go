@@ -8,8 +8,9 @@ const (
 	smallMessageSize = 4 << 10
 	// mediumMessageSize fits a certificate or a list of the largest pool.
 	mediumMessageSize = 1 << 20
-	// bucketMessageSize fits the largest payload with its lists and certificate.
-	bucketMessageSize = protocol.MaxFraudProofSize + smallMessageSize
+	// bucketMessageSize fits the largest payload with its lists and certificate. It is a multiple of the transport's
+	// chunk size, in whose units frames are limited.
+	bucketMessageSize = protocol.MaxFraudProofSize + 32<<10
 	// MaxHostMessageSize is the size limit of any message that a host sends.
 	MaxHostMessageSize = bucketMessageSize
 )
