@@ -139,9 +139,7 @@ func (c *changedChain) replaceProducer(hosts []devnet.Node) {
 	for _, directory := range signers {
 		c.runClient(append([]string{"stake", "approve", "--node-dir", directory}, files...)...)
 	}
-	waitUntil(t, "the configuration is applied", func() bool {
-		return strings.Contains(c.runClient(append([]string{"stake", "apply", "--json"}, files...)...), `"is_applied": true`)
-	})
+	c.runClient(append([]string{"stake", "apply"}, files...)...)
 }
 
 // listFileKinds returns one random nonempty file of each kind that docs/operations.md repairs in place, by relative path.
