@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -66,6 +67,30 @@ func TestFeeFollowsTheEpochThatDecides(t *testing.T) {
 			payment, err := sender.Start(t.Context(), request)
 			if payment.Transfer.Fee != c.expectedFee || errors.Is(err, protocol.ErrInvalid) != (c.expectedFee == 0) {
 				t.Errorf("the fee is %d, expected %d: %v", payment.Transfer.Fee, c.expectedFee, err)
+			}
+		})
+	}
+}
+
+func TestPreparedPaymentWithAnOldFeeIsRefusedOnlyIfItHasNotExecuted(t *testing.T) {
+	for isExecuted, expected := range map[bool]error{true: nil, false: protocol.ErrInvalid} {
+		virtualnet.RunSubtest(t, fmt.Sprint("executed=", isExecuted), func(t *testing.T) {
+			f, key := newEpochFixture(t), protocol.DeriveTestAccountKey(2)
+			f.addPayment(0, 0)
+			url := f.serve(nil)
+			prepared, _, err := f.openClient(url).BuildPayment(t.Context(), key.PublicKey(), newRequest("order", 50), client.BuildOptions{})
+			f.requireSuccess(err)
+			if f.requireSuccess(prepared.Sign(t.Context(), client.NewKeySigner(key))); isExecuted {
+				f.node.Finalize(f.AddBlock(prepared.Transfer))
+			}
+			f.announceChange(func(configuration *protocol.Configuration) { configuration.Parameters.MinFee = 2000 })
+			f.beginAnnouncedEpoch()
+			submitter := f.openClient(url)
+			_, err = submitter.RefreshLatestCertificate(t.Context())
+			f.requireSuccess(err)
+			payment, err := submitter.SubmitPayment(t.Context(), prepared, client.SubmitOptions{})
+			if !errors.Is(err, expected) || (payment.State == client.StateFinal) != isExecuted {
+				t.Errorf("the state is %q and the error is %v, expected %v", payment.State, err, expected)
 			}
 		})
 	}

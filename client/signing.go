@@ -181,7 +181,12 @@ func (s *Sender) checkRequest(request *PaymentRequest) error {
 	case len(request.Memo) > protocol.MaxMemoTextSize:
 		return fmt.Errorf("%w: memo has %d bytes, maximum is %d", protocol.ErrInvalid, len(request.Memo), protocol.MaxMemoTextSize)
 	}
-	return cmp.Or(s.checkNamedFee(request), s.client.getNextEpoch().CheckTransferFields(&protocol.Transfer{Amount: request.Amount, Fee: s.getFee(request)}))
+	fields, epoch := &protocol.Transfer{Amount: request.Amount, Fee: s.getFee(request)}, s.client.getNextEpoch()
+	if request.prepared != nil {
+		// It may have executed under an earlier min_fee, so checkSignable checks its fee once its nonce is known to be free.
+		return epoch.WithoutMinFee().CheckTransferFields(fields)
+	}
+	return cmp.Or(s.checkNamedFee(request), epoch.CheckTransferFields(fields))
 }
 
 // checkNamedFee compares the fee of request with the min_fee of the latest verified block's child.
@@ -228,6 +233,11 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 	for index, request := range requests {
 		if err := s.preparedNonces.checkRequest(request, index == 0); err != nil {
 			return err
+		}
+		if request.prepared != nil {
+			if err := s.checkNamedFee(request); err != nil {
+				return err
+			}
 		}
 		if s.computeLastNumber(request.Deadline) <= s.client.getLatestNumber() {
 			return fmt.Errorf("%w at %s", ErrTooLate, request.Deadline.UTC().Format(time.RFC3339))

@@ -9,6 +9,8 @@ Independent tests of epochs and of clients' records resent the bytes of an execu
 - Producers raise their limit a few blocks before the boundary, while a block in flight may hold the transfer. `ExplainLowFee` answers `not_ready` while any known later block accepts the fee.
 - A forwarded transfer with a low fee counted as an invalid message, so producers on two sides of a boundary ignored each other's transfers for 10 s.
 
+`wallet submit` had the same order, and now checks a prepared payment's fee once its nonce is known to be free (`TestPreparedPaymentWithAnOldFeeIsRefusedOnlyIfItHasNotExecuted`).
+
 A host has no accounts. It serves a list that it has for the transfer, and otherwise its message states no outcome.
 
 **Cost.** During the lead before a fall, a fee between the two values gets 503 in place of 422.
