@@ -6,7 +6,7 @@
 |---|---|---|
 | `query > addresses.txt` ran while a block arrived, or at a start | An empty or partial file is valid, and the position advanced | The lookback below. A file that has become empty pauses delivery |
 | `sort -u` moved rows above the header | A line counted as a row only with an address and a digit in another cell | With one required column, any line with an address is a row, and so an error. Repeated headers and byte order marks of concatenated files are accepted |
-| One append a second to 3 million addresses | Each change parsed 190 MB, for each block or sponsor request | A hash of the parsed text shows that only rows were appended. Blocks and requests that preceded a read share it |
+| One append a second to 3 million addresses | Each change parsed 190 MB, for each block or sponsor request | A hash of the parsed text shows that only rows were appended, also with the line break before each, which an independent test found missing. Blocks and requests that preceded a read share it |
 
 **The lookback.** No reader can tell a prefix of a rewritten file from a complete file, or from an append: `{a}`, an unseen `{a, b}` and a half-written `{a}` look like no change.
 So the notifier stores an 8-byte prefix of each recipient that the file lacked, for an hour of the chain's time. When an address appears, each block with its prefix goes to the retry queue, which downloads it again.

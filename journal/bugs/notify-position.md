@@ -13,4 +13,6 @@
 
 **Cost.** A first run may post payments of the second or two before its call. If the clock is set back between a first run that reached no endpoint and the next, the elapsed time is unknown; a negative one is refused.
 
+An independent test noted that the test of an earlier payment had become looser, so `TestFirstRunStartsWithinTwoSecondsBeforeItsCall` bounds that on virtual time.
+
 **Tests.** `TestFirstRunIgnoresALocalClockThatIsAhead`, `TestPositionReachesTheLastBlockWithoutAPayment` and `TestAfterSurvivesARunWithoutEndpoints`.

@@ -57,6 +57,8 @@ type parsedText struct {
 	header string
 	// isExtensible is set if further lines cannot change the meaning of this text.
 	isExtensible bool
+	// endsInLine is set if the last line has no line break yet.
+	endsInLine bool
 	// err is the first fault in the text.
 	err error
 }
@@ -99,7 +101,7 @@ func (s *Set) readChanges() error {
 		s.version = nil
 	}
 	if s.parsed.isExtensible {
-		if appended, err := s.readAfter(&s.parsed); !errors.Is(err, errOtherPrefix) {
+		if appended, err := s.readAfter(&s.parsed); !errors.Is(err, errOtherPrefix) && (!s.parsed.endsInLine || len(appended) == 0 || appended[0] == '\n' || appended[0] == '\r') {
 			s.parseText(appended)
 			return err
 		}
@@ -172,7 +174,8 @@ func (s *Set) parseText(content []byte) {
 	}
 	_, _ = p.hash.Write(content) // never fails
 	p.size, p.lineCount, p.err = p.size+int64(len(content)), p.lineCount+strings.Count(text, "\n"), cmp.Or(p.err, tableError)
-	p.isExtensible = tableError == nil && p.rowCount > 0 && bytes.HasSuffix(content, []byte("\n"))
+	p.isExtensible = tableError == nil && p.rowCount > 0 && !bytes.HasSuffix(content, []byte("\r"))
+	p.endsInLine = !bytes.HasSuffix(content, []byte("\n"))
 }
 
 // parseTable returns the first fault in the structure of the table.

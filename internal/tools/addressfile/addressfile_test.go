@@ -75,10 +75,15 @@ func TestFollowedFileEqualsAFreshRead(t *testing.T) {
 }
 
 func TestAppendedRowsAreParsedWithoutTheEarlierOnes(t *testing.T) {
-	for _, content := range []string{"", "address\n"} {
+	for _, content := range []string{"", "address\n", "address"} {
+		isBreakFirst := content == "address"
 		set := &Set{Path: filepath.Join(t.TempDir(), "addresses")}
 		for index := range byte(5) {
-			content += protocol.Address{index}.String() + "\n"
+			if isBreakFirst {
+				content += "\n" + protocol.Address{index}.String()
+			} else {
+				content += protocol.Address{index}.String() + "\n"
+			}
 			if err := errors.Join(os.WriteFile(set.Path, []byte(content), 0o600), set.Reload()); err != nil {
 				t.Fatal(err)
 			}

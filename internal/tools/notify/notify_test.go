@@ -22,6 +22,7 @@ import (
 	"github.com/sitarapay/bucketchain/internal/platform/durablefile"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
+	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -183,6 +184,22 @@ func TestNoPaymentIsMissedWhileTheReceiverOrTheNotifierIsDown(t *testing.T) {
 	f.isReceiverDown.Store(false)
 	f.start()
 	f.requireAmounts(2, 3, 4)
+}
+
+func TestFirstRunStartsWithinTwoSecondsBeforeItsCall(t *testing.T) {
+	virtualnet.Run(t, func(t *testing.T) {
+		network := testapi.Start(t, testchain.New(testapi.NewOptions()))
+		time.Sleep(time.Second)
+		earlierNumber := network.GetLatestBlock().Header.Number
+		time.Sleep(2 * time.Second)
+		startTime, callNumber := time.Now(), network.GetLatestBlock().Header.Number
+		time.Sleep(time.Second)
+		lightClient, err := client.Open(t.Context(), client.Config{GenesisHash: network.Chain.ID, Endpoints: network.ListURLs(), Store: &client.MemoryStore{}, HTTPClient: &http.Client{Transport: virtualnet.Transport{}}})
+		requireSuccess(t, err)
+		if number, err := findNumberBefore(t.Context(), lightClient, startTime); number < earlierNumber || number > callNumber || err != nil {
+			t.Errorf("the first run starts after block %d with the error %v, expected %d to %d", number, err, earlierNumber, callNumber)
+		}
+	})
 }
 
 func TestFirstRunIgnoresALocalClockThatIsAhead(t *testing.T) {

@@ -188,6 +188,21 @@ func TestSecondProcessCannotDoubleTheLimits(t *testing.T) {
 	}
 }
 
+func TestEmptySponsorRefuses(t *testing.T) {
+	f := newFixture(t, 10, 100)
+	f.stop()
+	f.options.Key = protocol.NewPrivateKey([32]byte{1})
+	f.startService()
+	// A slow read of the balance refuses nothing.
+	for ctx := t.Context(); ctx.Err() == nil; {
+		if _, err := f.sponsor.SignSponsorships(ctx, []client.SponsorshipRequest{f.newRequest(0, 0, 1)}); errors.Is(err, client.ErrSponsorRefused) {
+			return
+		} else if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestEmptiedSponsorRefusesAndChargesNothing(t *testing.T) {
 	f := newFixture(t, 10, 100)
 	request := f.newRequest(0, 0, 1)
