@@ -20,3 +20,6 @@ Accepting `12.5`: the program that writes it writes `12` for 12.00. Refusing a c
 
 **Without endpoints.** An independent test of the fix ran `wallet request --amount 2500.00` offline, on a chain that got its unit after the genesis. It requested 2500 of the smallest unit.
 An offline command that has seen no unit now takes only whole numbers (`TestOfflineCommandThatHasSeenNoUnitTakesOnlyWholeNumbers`).
+
+**A decimal comma.** The same test paid 25.00 with the memo `50` for the unquoted `2500,50`. A last cell of an optional column that has exactly the unit's decimal places is now refused until a value is quoted (`TestUnquotedDecimalCommaIsNotReadAsAMemo`).
+Before a required ID or an ignored column it is still read as written, since two digits are ordinary there.

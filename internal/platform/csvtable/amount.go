@@ -85,15 +85,18 @@ func (r *Row) checkNextCell(position int, getUnit func() (protocol.Unit, error))
 	if r.header.delimiter != ',' || index < 0 || index+1 >= len(r.fields) || !isDigits(r.fields[index]) {
 		return nil
 	}
-	_, name := splitUnitName(r.fields[index+1])
-	if name == "" {
+	// Digits in an optional last column, such as a memo, may be the fraction. A required one cannot have been omitted.
+	next, nextColumn := r.fields[index+1], r.findHeaderColumn(index+1)
+	mayBeFraction := isDigits(next) && index+2 == len(r.fields) && nextColumn != nil && nextColumn.IsOptional
+	_, name := splitUnitName(next)
+	if name == "" && !mayBeFraction {
 		return nil
 	} else if isQuoted := r.findQuotedCells(); isQuoted[index] || isQuoted[index+1] {
 		return nil
 	}
 	unit, err := getUnit()
-	if err == nil && strings.EqualFold(name, unit.Name) {
-		return r.NewError(r.columns[position].Name, fmt.Sprintf("may be the start of %s,%s; quote the amount", r.fields[index], r.fields[index+1]))
+	if err == nil && (mayBeFraction && len(next) == int(unit.Decimals) || name != "" && strings.EqualFold(name, unit.Name)) {
+		return r.NewError(r.columns[position].Name, fmt.Sprintf("may be the start of %s,%s; quote the amount, with or without that part", r.fields[index], next))
 	}
 	return err
 }

@@ -47,3 +47,15 @@ func TestAmountWithSeveralReadingsOrNoneIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestUnquotedDecimalCommaIsNotReadAsAMemo(t *testing.T) {
+	columns := []Column{{Name: "id"}, {Name: "amount", Kind: Number}, {Name: "memo", IsOptional: true}}
+	for row, isRefused := range map[string]bool{"a,2500,50": true, `a,"2500",50`: false, "a,2500,5000": false, "a,2500,May": false} {
+		if err := Read(strings.NewReader("id,amount,memo\n"+row), columns, func(row *Row) error {
+			_, err := row.ParseAmount("amount", func() (protocol.Unit, error) { return protocol.Unit{Name: "EUR", Decimals: 2}, nil })
+			return err
+		}); (err != nil) != isRefused {
+			t.Errorf("%q has the error %v", row, err)
+		}
+	}
+}
