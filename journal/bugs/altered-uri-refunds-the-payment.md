@@ -12,3 +12,6 @@ Without a stored URI, `refund` returns a transfer only if the merchant keeps an 
 **Cost.** A backend that makes its own URIs passes `--own-uri`. Each request of the command leaves a file of about 200 bytes.
 
 **Test.** `TestRefundKeepsTheTruePaymentWhateverItsInputs`.
+
+**A replaced request.** An independent test of the fix issued a reference again, and then refunded the first URI with `--own-uri`, as advised. That returned the payment of the second.
+A transfer that pays any issued URI is now kept, unless the given one has its own payment (`TestRefundOfAReplacedRequestKeepsThePaymentOfItsReplacement`).

@@ -26,6 +26,8 @@ type invoiceSearch struct {
 	predecessorEndpoints []string
 	// isOwnURI is set if the terms are known to be the merchant's current ones.
 	isOwnURI bool
+	// issuedURIs are those that the state directory has issued with the reference.
+	issuedURIs []string
 }
 
 func addInvoiceSearchFlags(command *cobra.Command, network *walletNetworkFlags) *invoiceSearch {
@@ -45,8 +47,11 @@ func (s *invoiceSearch) parseInvoice(text string) (err error) {
 		return fmt.Errorf("--from %s is after the request's expiry or in the future, expected a time before the request was made", s.from.text)
 	}
 	issued, err := s.network.loadIssuedInvoices(s.invoice)
-	if err != nil || s.isOwnURI || len(issued.URIs) == 0 {
+	if err != nil {
 		return err
+	}
+	if s.issuedURIs = issued.URIs; s.isOwnURI || len(issued.URIs) == 0 {
+		return nil
 	}
 	uri, err := s.invoice.EncodeURI()
 	latest := issued.URIs[len(issued.URIs)-1]
@@ -202,15 +207,29 @@ func newWalletRefundCommand() *cobra.Command {
 	return command
 }
 
+// paysIssuedURI reports whether receipt is the payment of any request that the state directory has issued with the reference.
+func (s *invoiceSearch) paysIssuedURI(ledger *client.InvoiceLedger, receipt *client.Receipt) bool {
+	return slices.ContainsFunc(s.issuedURIs, func(uri string) bool {
+		invoice, err := client.ParseInvoice(uri)
+		return err == nil && slices.ContainsFunc(ledger.MatchPayments(invoice), func(payment client.InvoicePayment) bool {
+			return payment.Receipt == receipt && payment.Outcome == client.OutcomePaid
+		})
+	})
+}
+
 // refundPayments adds the receipts of its refunds to the search. options has the fields that the flags set.
 func (s *invoiceSearch) refundPayments(ctx context.Context, merchant payer, options client.PaymentRequest, includesPaid bool) error {
 	var requests []client.PaymentRequest
-	payments := client.NewInvoiceLedger(s.receipts).MatchPayments(s.invoice)
+	ledger := client.NewInvoiceLedger(s.receipts)
+	payments := ledger.MatchPayments(s.invoice)
 	keepsPayment := slices.ContainsFunc(payments, func(payment client.InvoicePayment) bool {
 		return payment.Outcome == client.OutcomePaid && payment.Refund == nil
 	})
 	for _, payment := range payments {
 		if payment.Refund != nil || payment.Outcome == client.OutcomePaid && !includesPaid {
+			continue
+		}
+		if !includesPaid && !keepsPayment && s.paysIssuedURI(ledger, payment.Receipt) {
 			continue
 		}
 		// Under any terms, a transfer is not the true payment if the merchant keeps an earlier one of the same amount.

@@ -133,3 +133,12 @@ func TestRefundKeepsTheTruePaymentWhateverItsInputs(t *testing.T) {
 	f.requireOutput(slices.Concat(refund, f.walletFlags, []string{uri}))
 	f.requireBalanceChange(1, 500)
 }
+
+func TestRefundOfAReplacedRequestKeepsThePaymentOfItsReplacement(t *testing.T) {
+	f := newFixture(t)
+	replaced := f.createPaymentRequest()
+	uri := strings.TrimSpace(f.requireOutput(buildArguments("wallet request --test-account 1 --amount 300 --reference order", f.walletFlags)))
+	f.requireOutput(buildArguments("wallet send --test-account 0", f.walletFlags, "--request", uri))
+	f.requireOutput(buildArguments("wallet refund --test-account 1 --own-uri", f.walletFlags, replaced))
+	f.requireBalanceChange(1, 300)
+}
