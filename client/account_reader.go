@@ -39,7 +39,12 @@ func (r *accountReader) getMaxProofAge() time.Duration {
 
 // isProofRecent reports whether the last proof may replace a read. The caller holds the mutex.
 func (r *accountReader) isProofRecent() bool {
-	return time.Since(r.proofTime).Abs() < r.getMaxProofAge()
+	return r.getProofAge() < r.getMaxProofAge()
+}
+
+// getProofAge takes the longer of two readings: the monotonic clock stops while a device is suspended, and the wall clock can be set back.
+func (r *accountReader) getProofAge() time.Duration {
+	return max(time.Since(r.proofTime), time.Since(r.proofTime.Round(0)).Abs())
 }
 
 // preparation is the outcome of prepareToSign.
@@ -159,15 +164,15 @@ func (r *accountReader) renewProof(ctx context.Context) (err error) {
 	return err
 }
 
-// recordProof uses the wall clock, because the monotonic one stops while a device is suspended. The caller holds the mutex.
+// recordProof requires the mutex.
 func (r *accountReader) recordProof(certificate *protocol.Certificate) {
-	r.proofTime, r.proofNumber = time.Now().Round(0), certificate.Header.Number
+	r.proofTime, r.proofNumber = time.Now(), certificate.Header.Number
 }
 
 // estimateLatestNumber allows for the blocks since the sender last saw the chain. The caller holds the mutex.
 func (r *accountReader) estimateLatestNumber() uint64 {
 	latest := r.sender.client.getLatestNumber()
-	if age := time.Since(r.proofTime); age > 0 && age < maxProofAge+requestTimeout {
+	if age := r.getProofAge(); age > 0 && age < maxProofAge+requestTimeout {
 		return max(latest, r.proofNumber+r.sender.client.countBlocks(r.proofNumber, age))
 	}
 	return latest
