@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/sitarapay/bucketchain/internal/platform/timing"
 	"github.com/sitarapay/bucketchain/protocol"
 )
 
@@ -37,6 +39,27 @@ func (s *Sender) computeExpiry(blockCount uint64) uint64 {
 		blockCount = max(s.client.countBlocks(latest, defaultExpiry), minExpiryBlocks)
 	}
 	return latest + min(blockCount, math.MaxUint64-latest)
+}
+
+// maxStartLead, plus a block interval, is how far the latest block of an honest endpoint may be behind the start of an invoice.
+const maxStartLead = 5 * time.Second
+
+// waitForStart returns once a new transfer cannot precede the Start of one of requests. A failed read refuses nothing.
+func (s *Sender) waitForStart(ctx context.Context, requests []*PaymentRequest) error {
+	for _, request := range requests {
+		getLead := func() time.Duration {
+			return request.Start.Sub(time.UnixMilli(int64(s.client.GetLatestCertificate().Header.TimestampMS) + 1))
+		}
+		if getLead() <= 0 {
+			continue
+		} else if _, err := s.client.RefreshLatestCertificate(ctx); err != nil {
+			break
+		} else if getLead() > maxStartLead+s.client.getBlockInterval() {
+			return fmt.Errorf("%w: it starts %s after the latest block, so a payment would not count; the merchant's clock may be ahead", ErrInvalidInvoice, getLead().Round(time.Second))
+		}
+		timing.Sleep(ctx, getLead())
+	}
+	return ctx.Err()
 }
 
 // refreshIfDeadlineIsNear reads the latest block if one of requests has expired by the estimate, which assumes that no block was late.

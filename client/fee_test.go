@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/sitarapay/bucketchain/client"
+	"github.com/sitarapay/bucketchain/internal/testing/testapi"
+	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/internal/testing/virtualnet"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -137,4 +139,15 @@ func TestOnlyDeviceSignsNothingBehindOpenPaymentsThatEmptyTheAccount(t *testing.
 			}
 		})
 	}
+}
+
+func TestMinFeeAboveMaxFeeSignsNothing(t *testing.T) {
+	virtualnet.Run(t, func(t *testing.T) {
+		options := testapi.NewOptions()
+		options.MinFee = 1000
+		f := startFixture(t, testchain.New(options), &client.MemoryStore{})
+		if payment, err := f.openSender(client.SenderOptions{MaxFee: 5}).Send(f.ctx, newRequest("order", 250)); !errors.Is(err, client.ErrHighFee) || payment.State != "" {
+			t.Errorf("the state is %q with the error %v, expected ErrHighFee", payment.State, err)
+		}
+	})
 }

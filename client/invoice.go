@@ -172,6 +172,6 @@ func (c *Client) BuildInvoiceRequest(invoice *Invoice) (PaymentRequest, error) {
 	}
 	return PaymentRequest{
 		IdempotencyKey: fmt.Sprintf("bucketchain-request/%s/%s", invoice.Recipient, invoice.Reference),
-		Recipient:      invoice.Recipient, Amount: invoice.Amount, Memo: invoice.Reference, Deadline: invoice.Expiry.Truncate(time.Second), start: invoice.Start,
+		Recipient:      invoice.Recipient, Amount: invoice.Amount, Memo: invoice.Reference, Deadline: invoice.Expiry.Truncate(time.Second), Start: invoice.Start,
 	}, nil
 }

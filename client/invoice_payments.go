@@ -90,7 +90,7 @@ func (r *Receipt) precedesTime(limit time.Time) bool {
 func (r *PaymentRequest) checkTime(payment *Payment) error {
 	switch receipt := payment.Receipt; {
 	case receipt == nil:
-	case receipt.precedesTime(r.start):
+	case receipt.precedesTime(r.Start):
 		return fmt.Errorf("%w: transfer %s precedes the payment request, whose reference was used before", ErrKeyReused, payment.ID)
 	case !r.Deadline.IsZero() && !receipt.precedesTime(r.Deadline):
 		return fmt.Errorf("%w: transfer %s does not pay it, and its recipient owes a refund", ErrPaidLate, payment.ID)

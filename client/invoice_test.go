@@ -217,3 +217,18 @@ func TestRunningSenderRefusesAnInvoiceOnlyByTheChainsTime(t *testing.T) {
 		}
 	})
 }
+
+func TestNothingIsSignedBeforeAnInvoicesStart(t *testing.T) {
+	virtualnet.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		for account, lead := range []time.Duration{2 * time.Second, 4 * time.Minute} {
+			invoice := f.newInvoice(time.Hour)
+			invoice.Start = time.Now().Add(lead)
+			request, err := f.openClient().BuildInvoiceRequest(invoice)
+			f.requireSuccess(err)
+			if payment, err := f.payFromNewStore(uint64(2*account), request); lead < time.Minute && err != nil || lead > time.Minute && (payment.State != "" || !errors.Is(err, client.ErrInvalidInvoice)) {
+				t.Errorf("a start in %s gives the state %q and the error %v", lead, payment.State, err)
+			}
+		}
+	})
+}

@@ -99,13 +99,13 @@ type PaymentRequest struct {
 	// Deadline, unless zero, limits the expiry to the blocks that are due before it. The chain's timestamps decide, not
 	// the local clock. If no such block is left, the error is ErrTooLate, but a payment of the key is still returned.
 	Deadline time.Time
+	// Start is the Invoice.Start of a request of BuildInvoiceRequest. Nothing is signed while the chain's time is before it.
+	Start time.Time
 	// Deposit makes the transfer the deposit of a new bond, whose owner is the sender. Recipient must then be
 	// protocol.GetTreasuryAddress(), and Amount the epoch's bond_amount.
 	Deposit *protocol.Deposit
 	// prepared is the only transfer that a request of SubmitPayment may send.
 	prepared *protocol.Transfer
-	// start is the Invoice.Start of a request of BuildInvoiceRequest.
-	start time.Time
 	// minNonce is the least nonce that BuildPayment gives the transfer.
 	minNonce uint64
 	// defaultLifetime, if set, replaces defaultExpiry.

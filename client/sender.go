@@ -27,7 +27,7 @@ type SenderOptions struct {
 	// idle again. That takes a payment with IsNewKey or, from the fourth payment on, a transfer to itself, which costs one fee.
 	// If the statement is false, two devices can both pay one order.
 	IsOnlyDevice bool
-	// MaxFee bounds the going fee that a request without a fee pays under congestion. Default: 10 times min_fee, or 10.
+	// MaxFee bounds what a request without a fee pays. Below min_fee it gives ErrHighFee. Default: 10 times min_fee, or 10.
 	MaxFee uint64
 	// Sponsor pays the fee of every transfer but a deposit, also of those that the sender makes by itself.
 	// If it fails, the call returns its error, and the requests that it did not sign leave no trace.

@@ -77,6 +77,9 @@ func (s *Sender) startPayments(ctx context.Context, call *signingCall) ([]*track
 		err = ctx.Err()
 	}
 	if err == nil {
+		err = s.waitForStart(ctx, unsigned)
+	}
+	if err == nil {
 		s.refreshIfDeadlineIsNear(ctx, unsigned)
 		trackers, err = s.waitUntilSigned(ctx, call, prepared)
 	}
@@ -246,6 +249,9 @@ func (s *Sender) checkSignable(call *signingCall, requests []*PaymentRequest) er
 			if err := s.budget.checkFeeIsFunded(request, call.balanceRead); err != nil {
 				return err
 			}
+		}
+		if maxFee := s.options.MaxFee; maxFee > 0 && request.Fee == 0 && !s.isSponsored(request) && s.getFee(request) > maxFee {
+			return fmt.Errorf("%w: min_fee is %s, and SenderOptions.MaxFee is %s", ErrHighFee, s.client.formatAmount(s.getFee(request)), s.client.formatAmount(maxFee))
 		}
 		if s.hasHighFee(request) && s.budget.unspentBalance < s.budget.getLeastCost(request) {
 			return fmt.Errorf("%w: %s would be burned for nothing, since the available balance %s does not cover it and the amount %s",

@@ -16,3 +16,7 @@ An outcome `early`: programs refund every outcome but `paid`, and that transfer 
 **Cost.** Making a request takes one read of up to 2 s, and the URI grows by 23 bytes. Earlier wallets ignore the parameter. A URI without it matches as before.
 
 **Tests.** `TestTransferBeforeAnInvoicesStartDoesNotPayIt`, `TestRefundKeepsTheTruePaymentWhateverItsInputs`, and the same case in `invoice.test.ts`.
+
+**A regression.** An independent test of the fix made a request offline, with a clock that was 5 minutes ahead. The true payment preceded the start, so no tool counted or refunded it.
+A payer now reads the latest block if the start is after it, waits up to 5 s and an interval, and otherwise refuses (`TestNothingIsSignedBeforeAnInvoicesStart`, and its TypeScript twin).
+A wider margin would only have moved the error. A phone that queues the payment offline is not covered.

@@ -125,6 +125,7 @@ func (f *invoiceFlag) checkAmount(amount decimalFlag) error {
 // replaceTerms returns the request with the options that the flags have set, and the terms of an invoice or a refund.
 func replaceTerms(options, terms client.PaymentRequest) client.PaymentRequest {
 	options.IdempotencyKey, options.Recipient, options.Amount, options.Memo, options.Deadline = terms.IdempotencyKey, terms.Recipient, terms.Amount, terms.Memo, terms.Deadline
+	options.Start = terms.Start
 	return options
 }
 

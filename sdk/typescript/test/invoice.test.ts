@@ -125,6 +125,14 @@ test('a transfer before the start of an invoice does not pay it', async () => {
   assert.deepEqual(payments.map(({ receipt, outcome }) => [receipt.id, outcome]), [[later.id, 'paid']]);
 });
 
+test('nothing is signed for an invoice that starts after the time of the chain', async () => {
+  const network = new MockNetwork();
+  const [wallet, invoice] = [await openWallet(network, 0), createInvoice(network)];
+  const startMs = (await readInvoiceStartMs(await network.openClient())) + 240_000;
+  await assert.rejects(wallet.payInvoice({ ...invoice, startMs }), { code: 'invalid_argument', message: /clock may be ahead/ });
+  assert.equal(network.getBalance(1), INITIAL_BALANCE);
+});
+
 test('a payer learns that a stall made its payment late', async () => {
   const network = new MockNetwork();
   const [wallet, invoice] = [await openWallet(network, 0), createInvoice(network)];

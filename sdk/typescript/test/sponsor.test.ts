@@ -95,6 +95,14 @@ test('a sponsor needs version 3, and an account that covers the fee', async () =
   await assert.rejects((await openWallet(network, {}, { sponsor })).send(ORDER), { code: 'sponsor_refused', message: /has 0/ });
 });
 
+test('a min_fee above maxFee signs nothing', async () => {
+  const network = createNetwork();
+  network.addEpoch({ parameters: { minFee: FEE } });
+  for (let index = 0; index < 20; index++) network.addBlock();
+  await assert.rejects((await openWallet(network, {}, { maxFee: FEE - 1n })).send(REQUEST), { code: 'excessive_fee' });
+  assert.deepEqual(listChanges(network), [0n, 0n, 0n]);
+});
+
 test('only status 403 of a sponsor service removes a payment', async () => {
   for (const status of [404, 422, 403]) {
     const network = createNetwork();

@@ -1,7 +1,7 @@
 // A merchant's request for one payment, and its URI.
 import { matchHash, type Hex } from '../bytes.ts';
 import type { LightClient } from '../client/light-client.ts';
-import { createDeadline } from '../client/timers.ts';
+import { createDeadline, sleep } from '../client/timers.ts';
 import { convertFailure, getElement, requireCondition } from '../errors.ts';
 import { parseChecksummedAddress, type Address } from '../protocol/address.ts';
 import { MAX_U64 } from '../protocol/codec.ts';
@@ -20,6 +20,8 @@ const WRAPPING_PATTERN = new RegExp(`^${WRAPPING_CLASS}+|${WRAPPING_CLASS}+$`, '
 /** Matches a fragment. It leaves one after the reference, which may be part of that. */
 const FRAGMENT_PATTERN = /([?&](?:amount|expires|start_ms|chain)=[0-9A-Za-z]+)#[^]*$/;
 const START_TIMEOUT_MS = 2000;
+/** With a block interval, how far the latest block of an honest endpoint may be behind the start of an invoice. */
+const MAX_START_LEAD_MS = 5000;
 /** How far the clock of a merchant without an endpoint may be ahead. */
 const MAX_CLOCK_ERROR_MS = 60_000;
 
@@ -105,4 +107,15 @@ export function parseInvoice(text: string): Invoice {
 export function deriveInvoiceKey(invoice: Invoice): string {
   const { recipient, reference } = normalizeInvoice(invoice);
   return `${INVOICE_KEY_PREFIX}${recipient}/${reference}`;
+}
+
+/** Returns once a new transfer cannot precede `startMs`, and throws if that is far ahead of the chain. A failed read refuses nothing, so that an offline phone queues its payment. */
+export async function waitForInvoiceStart(client: LightClient, startMs: number): Promise<void> {
+  const getLeadMs = () => startMs - Number(client.latestHeader.timestampMs) - 1;
+  if (getLeadMs() <= 0) return;
+  const deadline = createDeadline(START_TIMEOUT_MS);
+  if (!(await client.getLatestBlock(deadline.signal).then(() => true, () => false).finally(deadline.cancel))) return;
+  requireCondition(getLeadMs() <= MAX_START_LEAD_MS + client.chain.parameters.blockIntervalMs, 'invalid_argument',
+    `the payment request starts ${Math.round(getLeadMs() / 1000)} s after the latest block, so a payment would not count; the merchant's clock may be ahead`);
+  if (getLeadMs() > 0) await sleep(getLeadMs());
 }

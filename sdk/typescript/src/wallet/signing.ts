@@ -231,8 +231,9 @@ export class PaymentSigner {
 
   /** Gives the current `min_fee` to each payment that has no fee of its own or too low a default, and throws unless all can be signed. */
   private checkTerms(payments: PaymentTerms[]): void {
-    const { chain } = this.options.client;
+    const { client: { chain }, maxFee, sponsor } = this.options;
     for (const terms of payments) {
+      requireCondition(terms.isFeeNamed || sponsor !== undefined || maxFee === undefined || chain.parameters.minFee <= maxFee, 'excessive_fee', `min_fee is ${chain.parameters.minFee}, and maxFee is ${String(maxFee)}`);
       if (!terms.isFeeNamed && (terms.needsGoingFee === true || terms.fee < chain.parameters.minFee)) terms.fee = chain.parameters.minFee;
       requireSignableTerms(chain, terms, this.getNextMinFee());
     }

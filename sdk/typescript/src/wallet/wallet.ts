@@ -8,7 +8,7 @@ import type { VerifiedAccount } from '../protocol/receipt.ts';
 import { findDeclinedTransfer, type Signer } from '../protocol/transfer.ts';
 import { Delivery, type WalletContext } from './delivery.ts';
 import { fetchImportedReceipts, listImportedPayments } from './imported-receipts.ts';
-import { deriveInvoiceKey, normalizeInvoice, type Invoice, type InvoicePaymentOptions } from './invoice.ts';
+import { deriveInvoiceKey, normalizeInvoice, waitForInvoiceStart, type Invoice, type InvoicePaymentOptions } from './invoice.ts';
 import { watchChain } from './monitor.ts';
 import { PaymentStore, type CallStart } from './payment-store.ts';
 import { describePayment, describeUnsigned, type Payment } from './payment.ts';
@@ -110,6 +110,7 @@ export class Wallet {
   async payInvoice(invoice: Invoice, options: WaitOptions & InvoicePaymentOptions = {}): Promise<Payment> {
     const [{ chainId, recipient, amount, reference, expiryMs, startMs = 0 }, idempotencyKey] = [normalizeInvoice(invoice), deriveInvoiceKey(invoice)];
     requireCondition(chainId === this.client.chain.id, 'wrong_chain', `the payment request is for chain ${chainId}, and this wallet is on ${this.client.chain.id}`);
+    await waitForInvoiceStart(this.client, startMs);
     await this.signer.deadlines.saveDeadline(idempotencyKey, expiryMs);
     const payment = await this.send({ ...options, idempotencyKey, recipient, amount, memo: reference }, options);
     if (payment.state !== 'final' || !payment.receipt) return payment;
