@@ -1,7 +1,7 @@
 // Fees and expiries follow the epoch that decides, also on a phone that was away.
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { buildPayment, MemoryStorage, Wallet } from '../src/index.ts';
+import { buildPayment, MemoryStorage, signPreparedPayment, submitPayment, Wallet } from '../src/index.ts';
 import { buildRefusal, MockNetwork } from './support/mock-network.ts';
 import { getTestSigner, TestChain, type TestChainOptions } from './support/test-chain.ts';
 import { createConnection, REQUEST } from './support/wallets.ts';
@@ -35,6 +35,23 @@ for (const [name, minFee, fee, hasBegun, expectedFee] of [
     const payment = wallet.send({ ...REQUEST, amount: 50n, fee });
     if (expectedFee === undefined) await assert.rejects(payment, { code: 'invalid_argument' });
     else assert.equal((await payment).transfer?.fee, expectedFee);
+  });
+}
+
+for (const isExecuted of [true, false]) {
+  test(`a prepared payment with an old fee that has ${isExecuted ? 'executed is final' : 'not executed is refused'}`, async () => {
+    const { network } = await openIdleWallet({ minFee: 1000n });
+    const { prepared } = await buildPayment(await network.openClient(), getTestSigner(0).publicKey, { ...REQUEST, amount: 50n });
+    assert.ok(prepared);
+    const signed = await signPreparedPayment(prepared, getTestSigner(0));
+    if (isExecuted) network.addBlock(signed.transfer);
+    network.addEpoch({ parameters: { minFee: 2000n } }, 1);
+    network.addBlock();
+    const client = await network.openClient();
+    await client.getLatestBlock();
+    const payment = submitPayment(client, signed);
+    if (isExecuted) assert.equal((await payment).state, 'final');
+    else await assert.rejects(payment, { code: 'invalid_argument' });
   });
 }
 

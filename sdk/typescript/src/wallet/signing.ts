@@ -136,7 +136,9 @@ export class PaymentSigner {
       await client.verifier.fetchAnnouncedEpoch(signal);
     }
     const [{ minFee }, nextMinFee] = [client.chain.parameters, this.getNextMinFee()];
-    this.checkTerms(unsigned);
+    // A signed transfer may have executed under an earlier `min_fee`, so its terms are checked after the search.
+    const isSigned = 'signedTransfer' in this.options.signer;
+    if (!isSigned) this.checkTerms(unsigned);
     const needsBalance = unsigned.some((terms) => hasUnconfirmedFee(client.chain, terms));
     const isCacheSufficient = source === 'recent' && !needsBalance && (await this.canReuseAccount(unsigned));
     if (source === 'required') await this.requireAccount(signal);
@@ -156,13 +158,13 @@ export class PaymentSigner {
     // Another device, or a concurrent call, may have paid and so spent the funds.
     unsigned = await this.selectUnsigned(unsigned);
     // The reads may have proved an epoch with another `min_fee`.
-    if (client.chain.parameters.minFee !== minFee || this.getNextMinFee() !== nextMinFee) this.checkTerms(unsigned);
+    if (isSigned || client.chain.parameters.minFee !== minFee || this.getNextMinFee() !== nextMinFee) this.checkTerms(unsigned);
     const { version } = getLatestEpoch(client.chain);
     requireCondition(!this.options.sponsor || version >= 3 || unsigned.length === 0, 'invalid_argument', `a sponsor needs protocol version 3, the chain has version ${version}`);
     await this.requireUniqueTerms(unsigned);
     if (isPrepared) await this.preparedNonces.requireSameNonces(unsigned, (await this.options.store.readState()).accountNonce ?? 0n, isOfflineSigner(this.options.signer) ? this.options.signer.minNonce : undefined);
     // A prepared transfer has its invoice's deadline in its expiry.
-    for (const { idempotencyKey } of 'signedTransfer' in this.options.signer ? [] : unsigned) {
+    for (const { idempotencyKey } of isSigned ? [] : unsigned) {
       const hasBlockAfter = async (number: bigint) => (await this.deadlines.getLastNumber(idempotencyKey)) > number;
       if (await hasBlockAfter(this.estimateNumber() ?? client.latestHeader.number)) continue;
       // The estimate assumes that no block was late, so only a verified timestamp refuses a payment.
