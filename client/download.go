@@ -36,6 +36,12 @@ func reportDownload(ctx context.Context, size int, isShared bool) {
 	}
 }
 
+// withDownloadTimer also returns a function for the time since the first byte of a large answer, or 0 without one.
+func withDownloadTimer(ctx context.Context) (context.Context, func() time.Duration) {
+	getArrivalTime := sync.OnceValue(time.Now)
+	return withDownloadObserver(ctx, func(int, bool) { getArrivalTime() }), func() time.Duration { return time.Since(getArrivalTime()) }
+}
+
 // observedBody reports its bytes to the observers of ctx.
 type observedBody struct {
 	io.ReadCloser

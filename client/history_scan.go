@@ -12,7 +12,7 @@ import (
 
 const (
 	// A scan starts with pages of minScanPageSize, which take up to 15 s at 128 kbit/s, because a call that ends loses its last page.
-	// After a page within fastPageDuration it asks for scanPageSize.
+	// After a page whose bytes arrived within fastPageDuration it asks for scanPageSize.
 	minScanPageSize, scanPageSize = 50, 200
 	fastPageDuration              = 2 * time.Second
 	// searchWriteInterval is the least time between two writes of a search's progress alone.
@@ -169,11 +169,11 @@ func (h *historyScanner) walkHistory(ctx context.Context, scan *historyScan, end
 				endpoints = s.client.endpoints.listEndpoints(api.RoleProducer) // the order follows the failures
 			}
 			hasUsedCursor = hasUsedCursor || position.cursor != ""
-			startTime := time.Now()
-			next, err = requestVerified(ctx, s.client, endpoints, s.client.pageTimer, countReceipts, func(ctx context.Context, endpoint *Endpoint) (*scanPosition, error) {
+			pageContext, getDownloadTime := withDownloadTimer(ctx)
+			next, err = requestVerified(pageContext, s.client, endpoints, s.client.pageTimer, countReceipts, func(ctx context.Context, endpoint *Endpoint) (*scanPosition, error) {
 				return h.scanPage(ctx, endpoint, position, pageSize, scan.firstNonce, scan.allowsStale)
 			})
-			if time.Since(startTime) < fastPageDuration {
+			if getDownloadTime() < fastPageDuration {
 				pageSize = scanPageSize
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -217,4 +218,17 @@ func TestLaterPagesLeaveASlowEndpointButNotForALyingOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSearchLengthensItsPagesAtAnEndpointThatAnswersLate(t *testing.T) {
+	virtualnet.Run(t, func(t *testing.T) {
+		f, _ := startBacklogFixture(t, linkCase{rate: fastRate})
+		f.config.Endpoints, f.ctx = f.config.Endpoints[:1], t.Context()
+		var pageCount atomic.Int32
+		delayPage := testapi.EditResponse(func(*api.TransactionList) { pageCount.Add(1); time.Sleep(3 * time.Second) })
+		testapi.SetBehavior(testapi.RestrictToPaths(delayPage, "/v1/accounts/"+protocol.DeriveTestAccountKey(0).PublicKey().Address().Hex()+"/transactions"), f.Producers[0])
+		if _, err := f.openSender(client.SenderOptions{}).Start(f.ctx, newRequest("order", 5)); err != nil || pageCount.Load() != 4 {
+			t.Errorf("the search took %d pages, expected 4: %v", pageCount.Load(), err)
+		}
+	})
 }

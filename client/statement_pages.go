@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/sitarapay/bucketchain/api"
@@ -42,8 +41,8 @@ type statementReader struct {
 
 // openStatement reads the first page, which has the account.
 func (c *Client) openStatement(ctx context.Context, endpoint *Endpoint, start Checkpoint, waitTimeout time.Duration) (*statementReader, error) {
-	getArrivalTime := sync.OnceValue(time.Now)
-	list, err := endpoint.ListAccountTransactionsAfter(withDownloadObserver(ctx, func(int, bool) { getArrivalTime() }), start.Address, start.Number, "", statementPageSize, waitTimeout)
+	pageContext, getDownloadTime := withDownloadTimer(ctx)
+	list, err := endpoint.ListAccountTransactionsAfter(pageContext, start.Address, start.Number, "", statementPageSize, waitTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +61,7 @@ func (c *Client) openStatement(ctx context.Context, endpoint *Endpoint, start Ch
 	if err != nil {
 		return nil, endpoint.wrapError(err)
 	}
-	headTimestampMS := account.Certificate.Header.TimestampMS + uint64(time.Since(getArrivalTime()).Milliseconds())
+	headTimestampMS := account.Certificate.Header.TimestampMS + uint64(getDownloadTime().Milliseconds())
 	return &statementReader{PaymentPage: page, client: c, endpoint: endpoint, start: start, account: account, end: account.GetCheckpoint(), headTimestampMS: headTimestampMS}, nil
 }
 

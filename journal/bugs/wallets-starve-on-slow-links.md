@@ -15,7 +15,7 @@
 - Each byte of a page, a block or a genesis counts as progress for 0.25 ms, up to 4 s ahead. That time is exempt from timeouts, and no hedge starts in it.
 - A probe tells a slow link from a slow endpoint. After 2 s, 5 s, 12.5 s and so on, the next endpoint is asked for a quarter of that age, and at least 0.5 s. Whichever download is behind and would stay behind is then cancelled.
 - Concurrent calls share one download of epochs, in pages of 8 that fail over singly. A short page keeps its epochs and moves on to the next endpoint.
-- Go's search starts with pages of 50. The later pages of a Go statement may come from another endpoint, and if the result then fails, the first endpoint is read again alone.
+- Go's search starts with pages of 50, until one arrives within 2 s of its first byte. Counting from the request kept them short at an endpoint that only answers late. The later pages of a Go statement may come from another endpoint, and if the result then fails, the first endpoint is read again alone.
 - TypeScript shortens its pages after a slow one, since React Native shows no arriving bytes.
 - A phone's interrupted search continues at its furthest cursor with any endpoint. Two endpoints that took turns used to read each page once each.
 - A wallet reads its account again after a long search or catch-up.

@@ -27,7 +27,7 @@ export class DownloadMeter {
 const MAX_PAGE_MS = 10_000;
 const MIN_FAILURE_MS = 4500;
 /** A page that takes less lengthens them. */
-const FAST_PAGE_MS = 1000;
+const FAST_PAGE_MS = 2000;
 
 /** Keeps pages short on a slow link. A call that ends loses its last page, and without a body stream no bytes extend a timeout. */
 export class PageSizer {
