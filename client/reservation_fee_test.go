@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"fmt"
+	"net/http"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/sitarapay/bucketchain/client"
 	"github.com/sitarapay/bucketchain/internal/testing/testapi"
@@ -19,6 +21,11 @@ func TestConcurrentPaymentsCanSpendTheWholeBalance(t *testing.T) {
 		options.MinFee = 5
 		f := startFixture(t, testchain.New(options), &client.MemoryStore{})
 		sender := f.openSender(client.SenderOptions{})
+		// Virtual time passes only once every call waits, so none begins after the choice of a reservation.
+		testapi.SetBehavior(testapi.RestrictToPaths(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			time.Sleep(time.Millisecond)
+			honest.ServeHTTP(writer, request)
+		}, "/v1/accounts"), f.Producers...)
 		var calls sync.WaitGroup
 		for index := range paymentCount {
 			calls.Go(func() {
