@@ -217,3 +217,21 @@ func TestEpochsEndOnTimeAfterAShortStepOfAllClocks(t *testing.T) {
 		})
 	}
 }
+
+func TestLongHaltAtTheClosingLimitEndsWithAnUpdate(t *testing.T) {
+	const epochDuration = 16 * time.Second
+	n := newNetwork(t, 4, func(options *testchain.Options) { options.EpochDuration = epochDuration })
+	for index := range n.nodes {
+		n.start(index)
+	}
+	n.waitForBlocks(1, 10*time.Second)
+	// Hosts whose clocks are 10 s ahead vote, and approve no update.
+	hosts := n.nodes[len(n.getProducers()):]
+	setClockOffset(hosts, 10*time.Second)
+	n.runFor(7*epochDuration + 2*time.Minute)
+	if number, limit := n.getFinalNumber(), n.Chain.GetLatestEpoch().GetClosingLimit(); number+1 != limit {
+		t.Fatalf("the final number is %d, expected a halt below the closing limit %d", number, limit)
+	}
+	setClockOffset(hosts, 0)
+	n.waitForBlocks(3, 30*time.Second)
+}

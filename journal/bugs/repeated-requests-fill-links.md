@@ -25,6 +25,7 @@ Dropping is message loss, which every exchange already retries, so no safety arg
 
 An independent test of the fix found three regressions. A trickling source got 8 s of every rotation, so a slow answer now ranks its source last for eight times its duration.
 With a round trip of 600 ms, a request that had shrunk to one block never grew, so its size now follows the time from the first byte. Sources at 1.15 times the chain's rate kept idle hosts unused, hence the 1.5.
+With such sources a restarted gateway still needs 10 to 19 s where it needed 2, because of their trial period.
 
 **Rejected.**
 - Sending short IDs ahead of forwarded transfers. The receiver would request the transfers that are right behind them.

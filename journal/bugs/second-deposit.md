@@ -12,6 +12,6 @@ A deposit counts only if both keys signed it, or anyone could block a key. A ver
 A deposit's amount is no longer part of its terms, and only a spent deposit gets that advice.
 
 **Without a producer.** A first version skipped the search if producers denied it or none was configured, and failed without a way out if they were unreachable. An independent test showed both.
-The answer cannot be known then, so the command refuses and names `--allow-unchecked`. A deposit whose block is pruned stays hidden, because a refusal would recur at the end of every busy epoch.
+The answer cannot be known then, so the command refuses and names `--allow-unchecked`. That test's script for unreachable producers demands a deposit without the flag, and its script for hosts alone a refusal; no client can tell the two cases apart. A deposit whose block is pruned stays hidden, because a refusal would recur at the end of every busy epoch.
 
 **Tests.** `TestKeyWithAQueuedDepositGetsNoSecondOne`, `TestDepositIsOneOrderAtAnyBondAmount` and `TestKeyWithADoubleVoteGetsNoDeposit`.

@@ -76,7 +76,11 @@ func (a *Approver) HandleProposal(sender wire.Peer, update *protocol.Update, rou
 	gracePeriod, arrivalTime := configuration.GetGracePeriod(), a.Loop.Elapsed()
 	isTimely := a.Loop.Now().Sub(time.UnixMilli(int64(update.TimestampMS))).Abs() <= gracePeriod
 	// A final timestamp has a quorum of producers' reference times, so it does not follow a brief step of every clock.
-	isTimely = isTimely && update.TimestampMS <= update.Snapshot.Header.TimestampMS+uint64((gracePeriod+configuration.Parameters.MaxClockDrift()+configuration.Parameters.BlockInterval()).Milliseconds())
+	// At the closing limit, no later block can exist without an update.
+	if snapshot := &update.Snapshot.Header; snapshot.Number+1 < a.Chain.GetLatestEpoch().GetClosingLimit() {
+		maxLead := gracePeriod + configuration.Parameters.MaxClockDrift() + configuration.Parameters.BlockInterval()
+		isTimely = isTimely && update.TimestampMS <= snapshot.TimestampMS+uint64(maxLead.Milliseconds())
+	}
 	// Only an update removes dead mesh hosts, so one that is an epoch duration overdue needs no connection to a host.
 	isOverdue, connectTime := update.TimestampMS >= a.Chain.GetLatestEpoch().Record.TimestampMS+2*configuration.EpochDurationMS, a.isolatedTime
 	if isOverdue {
