@@ -236,16 +236,22 @@ func TestLastCommitteeCannotLeave(t *testing.T) {
 	}
 }
 
-func TestQueuedDepositsAreCollectedInOrderAndNeverDistributed(t *testing.T) {
-	t.Parallel()
-	n := newMigratedNetwork(t, newVersion3Options(12, 1, 2))
-	transfers := make([]protocol.Transfer, 2*protocol.MaxCollectedCount+1)
+// newKeylessDeposits returns the first count transfers of account 0, as deposits that an update refuses.
+func (n *migratedNetwork) newKeylessDeposits(count int, amount uint64) []protocol.Transfer {
+	transfers := make([]protocol.Transfer, count)
 	for index := range transfers {
-		transfers[index] = n.newTransfer(0, protocol.GetTreasuryAddress(), testBondAmount, 1, func(transfer *protocol.Transfer) {
+		transfers[index] = n.newTransfer(0, protocol.GetTreasuryAddress(), amount, 1, func(transfer *protocol.Transfer) {
 			transfer.Nonce = uint64(index)
 			transfer.SetDeposit(protocol.Deposit{})
 		})
 	}
+	return transfers
+}
+
+func TestQueuedDepositsAreCollectedInOrderAndNeverDistributed(t *testing.T) {
+	t.Parallel()
+	n := newMigratedNetwork(t, newVersion3Options(12, 1, 2))
+	transfers := n.newKeylessDeposits(2*protocol.MaxCollectedCount+1, testBondAmount)
 	n.addBlock(transfers...)
 	update, configuration := n.newUpdate(), n.newConfiguration()
 	configuration.BondAmount = 1

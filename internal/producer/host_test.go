@@ -18,7 +18,7 @@ func (n *network) startHost(index int, endpoint *wiretest.Endpoint, random *rand
 	machine, hostIndex := n.nodes[index], positions.GetHostIndex(n.Chain, wire.Peer(index))
 	var err error
 	machine.host, err = checker.New(checker.Options{
-		Chain: n.Chain, Index: hostIndex, Keys: n.HostKeys[hostIndex], Loop: machine.loop, Network: endpoint,
+		Chain: n.Chain, Index: hostIndex, NodeKey: n.NodeKeys[index], Keys: n.HostKeys[hostIndex], Loop: machine.loop, Network: endpoint,
 		FileSystem: machine.fileSystem, Database: machine.database, Records: machine.records, Logger: n.newLogger(index),
 		Random: random, OnFatal: func(err error) { n.t.Errorf("host %d failed: %v", hostIndex, err) }, Settings: checker.NewDefaultSettings(),
 	})

@@ -174,10 +174,9 @@ func TestSumWithLeavesOfOtherHostsDisplacesNoSum(t *testing.T) {
 	}
 }
 
-// Any host may be a collector, so its requests must cost a pinned host no work or memory for each of its leaves.
-func TestSumRequestWithoutSharesAllocatesLittleInALargePool(t *testing.T) {
-	const largeHostCount, collectorCount, maxRequestSize = 20_000, 200, 2 << 10
-	hosts := make([]protocol.Host, largeHostCount)
+// newPinnedHost returns the messenger of the pinned host of a pool of poolSize hosts. It cannot send.
+func newPinnedHost(poolSize int, loop eventloop.Loop) (*pool.Messenger, *membership.Epoch) {
+	hosts := make([]protocol.Host, poolSize)
 	for index := range hosts {
 		hosts[index].CheckerCount = 1
 		binary.BigEndian.PutUint32(hosts[index].NodeKey[:], uint32(index+1))
@@ -185,8 +184,15 @@ func TestSumRequestWithoutSharesAllocatesLittleInALargePool(t *testing.T) {
 	directory := membership.NewChainDirectory(protocol.NewChain(protocol.Spec{Parameters: protocol.NewDefaultParameters(), Producers: make([]protocol.Producer, 1)}, hosts, nil))
 	epoch := directory.GetGenesisEpoch()
 	overlay := directory.NewOverlay(func(peer wire.Peer) bool { return epoch.GetHostIndex(peer) < meshHostCount }, epoch.HostPeers[:1])
-	pinned := pool.NewMessenger(epoch.HostPeers[0], sumLinks{}, looptest.NewScheduler(1).NewLoop())
+	pinned := pool.NewMessenger(epoch.HostPeers[0], sumLinks{}, loop)
 	pinned.SetTopology(pool.Topology{Directory: directory, Overlay: overlay})
+	return pinned, epoch
+}
+
+// Any host may be a collector, so its requests must cost a pinned host no work or memory for each of its leaves.
+func TestSumRequestWithoutSharesAllocatesLittleInALargePool(t *testing.T) {
+	const largeHostCount, collectorCount, maxRequestSize = 20_000, 200, 2 << 10
+	pinned, epoch := newPinnedHost(largeHostCount, looptest.NewScheduler(1).NewLoop())
 	request := &wire.SumRequest{Route: membership.UplinkCount - 1}
 	pinned.HandleSumMessage(epoch.ProducerPeers[0], request)
 	var before, after runtime.MemStats
