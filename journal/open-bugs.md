@@ -6,20 +6,36 @@ The [known issues](../README.md#known-issues) list each open cause with its expe
 
 ### Could lose data or give a wrong answer
 
-- Replacing every host's disk removes the buckets that a recent backup needs, without a warning.
-- By reading, after a halt that is longer than `bucket_retention_minutes`, the next block expires the buckets that a recent backup needs.
-- A batch row that has an unquoted thousands separator and also lacks its ID is misread ([csv-rows-misread.md](bugs/csv-rows-misread.md)).
+- `notify` treats an address that a nonempty file lacks for over an hour as removed. `--after` discards that hour's record, and a queued block of a predecessor or a pruned block is only reported.
+- A sponsor's directory from an older backup restarts part of its limits. A signature lasts for 24 hours of blocks, so after a halt or a longer interval several periods' fees can be paid in one. An accounts file that is briefly empty gives 403, which removes phones' queued payments.
+- A request that is issued again after its payment gets a later start, so `request-status` of the new URI says `open`. An `Invoice` without a start has no lower bound. A queued TypeScript payment of a request may be signed on a successor.
+- A queued deposit whose block is pruned is hidden from `stake bond`.
+- A replaced archive is disconnected after two epochs. By reading, its successor then stays not ready and needs a file backup of it.
+- A wiped host restores no buckets of an epoch whose bond table is gone, a leaf restores none, and buckets that damage removes are not fetched again.
+- Copying a migration's plan over the genesis file skips the check of the signed settings. By reading, a holder drops a last number if it lacks the earlier pool's hosts, as after an import during a change of the pool.
+- Stored votes and double-vote evidence use the epoch of the header's own number, so votes for a header with a false number may be missing.
+- A batch whose transfers are all refused answers with the first error only, which a client may apply to a transfer whose own answer is `pruned`.
+- The check of `max_draws` covers only the current pool size, and the capture check counts the largest host's share only at the genesis.
+- In Go, one call's timeout may withdraw another call's unsigned payment of the same key. A forward clock step under 2 minutes may give a false `too_late`.
 - A newest segment that is truncated while its index is lost looks like an older backup: the node fetches the blocks again and reports nothing. One lost segment can hold both copies of an alarm ([segment-files.md](segment-files.md)).
 - By reading, a migration from Pebble may still drop undamaged keys where a range deletion hides a damaged block.
 - A rolled-back signing record together with two seals, a stop statement, a captured committee, and the loss of all producers' disks within a height are outside every simulated seed.
 
 ### Could halt, hang or refuse
 
+- No failing run of `censor` or `pinned-host` was traced. The wallet's cause is fixed; a second suspect is that `inclusion/pacing.go` gives turns to authors that have already proposed.
+- Epochs need over half of the stake to run for two grace periods with right clocks. The proposer sets an update's timestamp before its own check, which can outlast a grace period of 1 s. By reading, no list forms during a halt in an epoch's last three blocks.
+- By reading, lowering `min_fee` may make producers ignore each other's transfers for 10 s. `audit --follow`, a gateway's batch interval and a sponsor's longest expiry take the interval of the latest or the genesis epoch.
+- A wallet that knows an announced `bond_amount` could not bond until that epoch, in one run. A repeated `stake apply` failed once because the configuration applied during the command.
+- A gateway without a state waited up to 28 s while its upstream offered an older shared snapshot. One returned a receipt only at the timeout of `wait=final`, after a snapshot had skipped that block. Gateways never answer `dropped`, and `wait=final` reports it only at its timeout.
+- A version 1 `state.snapshot` above the head, whose epoch is lost, ends the start. A producer that an earlier build advanced past epoch 1 without the migration needs an empty data directory.
+- If every producer streams junk for a history page, a search lasts until its size limit or the caller's timeout. The second pass over a backlog of over 5,000 transfers keeps a trickling endpoint.
+- A seed's address book can name private addresses for founders.
+- Go and TypeScript derive different references for a key with over 30 combining marks, so only one accepts such a prepared file.
 - At full size, a load above the capacity gets far fewer receipts in time than its blocks carry, and single orderings take seconds ([where-the-time-goes.md](where-the-time-goes.md#the-last-runs-at-full-size)).
 - At full size, a paused site and a killed producer with paused hosts cost twice as much as in an earlier visit, and `global` links had a p99 of 4.6 s through one gateway. No cause was isolated.
 - With 10 ms blocks at 5,000/s on one machine, three of six runs had a p99 of 122 to 127 ms in place of about 50, and 180 extra requests. Release 0.3.0 had no such run in three. Five runs on another machine had 38 to 51 and no extra request.
   Resends after a delay of 100 ms would fit.
-- The scenario `censor` at depth 1 took 3.1 s to a list, against its limit of 3 and a usual 0.9, in one of 9 runs of this build and one of 4 of 68457867. That would be four held blocks, but the cause was not traced. With twelve runs at once on 32 cores, both builds always failed.
 - With large-pool timers forced and direct answers nearly disabled, two of 400 seeds got no receipt through a host. Dishonest pinned hosts are suspected.
 - By reading, `handleValidity` can credit a late block of round 0 to the leader of round 1 ([stable-leader.md](stable-leader.md)).
 - A restarted mesh host accepts leaves before producers use it, and some leaves then avoid it for a minute ([active-hosts.md](active-hosts.md)).
@@ -30,15 +46,24 @@ The [known issues](../README.md#known-issues) list each open cause with its expe
 - If most producers restart after a long halt and at most a third reaches a pool quorum, blocks are slow and their timestamps early. Producers that are 55 s and 80 s ahead together may stall some blocks for 20 s.
 - A certificate more than 64 numbers after an invalid final block, with no headers between them, still refuses the successor.
 - The 16 certificates that a host fetches for a deadline may evict its recent ones and delay a vote.
-- Seen once: on a link with twice the chain's rate, a gateway was still 70 blocks behind after 170 s.
 - Without an archive and with 24 s of retention, two phones that shared accounts with other devices stayed refused in one of five runs. It looks like the documented need for an archive, and was not isolated.
   A nearly full storage of 0.2.0 that cannot list its keys may stay blocked after pruning.
 - A censored Go wallet may stay `unresolved` once its transfer has left the hosts' index. Two loads under faults each had two `incomplete_history` refusals, which were not isolated.
 - By reading, a link below about 1 Mbit/s cannot fetch a genesis of 5.1 MB within the timeout of 40 s.
 - Seen twice under CPU overload: 100 `wallet send` processes with one state directory timed out on `chain.lock`.
 
+## Why some known issues stay open
+
+- A new key that stays queued: skipping the search at the first read could pay twice, since a copy of the storage may have paid meanwhile. It needs a proved lower bound on the block at which the request was stored.
+- A listed transfer's lost receipt needs a block range in the API and in a new message between hosts. A shared budget for rebuilding old pools, for an old proof of funds, would be used up by the same junk.
+- A backup that is older than the hosts' buckets: no node has the data. `BucketchainBackupExpiring` fires before that.
+- A wiped node whose address book has no running node needs a new handshake. Pending evidence in a successor needs a new handover format.
+
 ## Gaps in the checks
 
+- No fault scenario limits a link, so the fixes of [repeated requests](bugs/repeated-requests-fill-links.md) have only component tests in CI. The clients' slow links were tested without a deep TCP queue.
+- Read errors are tested for segments, the index and `ordering.log`, and not on real processes. The test that changes every parameter has no gateway, client or connector.
+- One seed in eight catches the planted bug `producers_choose_notices`, and others may be as fragile. `cmd/bucketchain/epochs_test.go` expects exact rewards, so a host that stalls for whole epochs can fail it.
 - Three relay tests and two sizing assertions still follow a slower product ([release-check.md](release-check.md#fault-tests-that-changed-since-ec6c716)). `list-flood` only reports whether memory levels off.
   A broken pipe in `overload`, a restart of 5.3 s, rejected shards on 990 hosts and a silent API on 1,000 machines each occurred once, and have no known cause.
   `TestBatchPaysOnceAcrossCrashesAndADamagedIndex` needs over 0.3 cores with `-race`.
