@@ -13,3 +13,5 @@
 **Cost.** `genesis verify` refuses an existing genesis whose configuration permits a weak pool.
 
 **Tests.** `TestWeakestPoolHasTheShortestExactCaptureTime`, `TestMinCommitteeSizeKeepsEveryPoolSizeSafe`, `TestProposalMayNotShortenTheCaptureTimeBelowTheMinimum`. The last one used to pass `min_committee_size` 1 as harmless.
+
+**A regression.** An independent test found that `genesis verify` then refused files that the previous build had created, before it checked their members. A running chain's genesis cannot change, so that command only warns.

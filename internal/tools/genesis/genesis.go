@@ -2,6 +2,7 @@
 package genesis
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -67,7 +68,7 @@ func Assemble(inputs Inputs) (*protocol.Genesis, error) {
 	if _, err := genesis.Open(); err != nil {
 		return nil, err
 	}
-	return genesis, errors.Join(checkRisks(genesis), checkNewDraws(&genesis.Spec), CheckNoTestAccounts(&genesis.Spec, inputs.Accounts.State))
+	return genesis, errors.Join(cmp.Or(checkRisks(genesis), checkPoolSizes(&genesis.Spec)), checkNewDraws(&genesis.Spec), CheckNoTestAccounts(&genesis.Spec, inputs.Accounts.State))
 }
 
 // Verify makes the checks of protocol.Genesis.Verify, and refuses a future timestamp and a short capture time.

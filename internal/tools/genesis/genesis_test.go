@@ -103,18 +103,21 @@ func TestMinCommitteeSizeKeepsEveryPoolSizeSafe(t *testing.T) {
 		var err error
 		spec.BucketCount = bucketCount
 		spec.Epochs, err = NewEpochSettings(spec, epochs, RewardOptions{})
-		requireSuccess(t, cmp.Or(err, checkRisks(file)))
+		requireSuccess(t, cmp.Or(err, checkRisks(file), checkPoolSizes(spec)))
 		if spec.Epochs.MinCommitteeSize != expected {
 			t.Errorf("the default min_committee_size of %d buckets is %d, expected %d", bucketCount, spec.Epochs.MinCommitteeSize, expected)
 		}
 	}
 	spec.Epochs.MinCommitteeSize = 100
-	requireError(t, checkRisks(file), "min_committee_size 100 permit a pool in which")
+	requireError(t, checkPoolSizes(spec), "min_committee_size 100 permit a pool in which")
+	if warnings := ListWarnings(spec, CaptureRisk{}); checkRisks(file) != nil || !strings.Contains(strings.Join(warnings, "\n"), "min_committee_size 100 permit") {
+		t.Errorf("an existing genesis has the error %v and the warnings %q, expected only a warning", checkRisks(file), warnings)
+	}
 	_, err := NewEpochSettings(spec, epochs, RewardOptions{MinCommitteeSize: 100})
 	requireError(t, err, "min_committee_size 100 permit a pool in which")
 	spec.IsTestNetwork = true
 	_, err = NewEpochSettings(spec, epochs, RewardOptions{MinCommitteeSize: 1})
-	requireSuccess(t, cmp.Or(err, checkRisks(file)))
+	requireSuccess(t, cmp.Or(err, checkRisks(file), checkPoolSizes(spec)))
 }
 
 func TestTooFewDrawsAreRefusedOnlyForANewChainWithValue(t *testing.T) {

@@ -89,7 +89,15 @@ func checkNewDraws(spec *protocol.Spec) error {
 	return CheckDraws(&spec.Parameters)
 }
 
-// checkRisks refuses a future timestamp, and outside a test network a short capture time at any permitted pool size.
+// checkPoolSizes is CheckEveryPoolSize outside a test network. Verify only warns, because a running chain's genesis cannot change.
+func checkPoolSizes(spec *protocol.Spec) error {
+	if spec.IsTestNetwork || spec.Epochs == nil {
+		return nil
+	}
+	return CheckEveryPoolSize(nil, spec.NewFirstConfiguration(spec.Epochs))
+}
+
+// checkRisks refuses a future timestamp, and outside a test network a short capture time.
 func checkRisks(genesis *protocol.Genesis) error {
 	spec := &genesis.Spec
 	if spec.TimestampMS > uint64(time.Now().Add(maxTimestampLead).UnixMilli()) {
@@ -100,10 +108,7 @@ func checkRisks(genesis *protocol.Genesis) error {
 		return err
 	}
 	if risk.YearsToCapture == nil || *risk.YearsToCapture >= MinYearsToCapture {
-		if spec.Epochs == nil {
-			return nil
-		}
-		return CheckEveryPoolSize(nil, spec.NewFirstConfiguration(spec.Epochs))
+		return nil
 	}
 	attacker, fix := "an attacker", "add checkers, use fewer buckets"
 	if risk.StakeFraction > DishonestFraction {
@@ -123,6 +128,9 @@ func ListWarnings(spec *protocol.Spec, risk CaptureRisk) (warnings []string) {
 			risk.LargestHost.Name, 100*risk.StakeFraction, 100*DishonestFraction))
 	}
 	if err := CheckDraws(&spec.Parameters); err != nil {
+		warnings = append(warnings, err.Error())
+	}
+	if err := checkPoolSizes(spec); err != nil {
 		warnings = append(warnings, err.Error())
 	}
 	if spec.MinFee == 0 {
