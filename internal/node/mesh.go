@@ -6,8 +6,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/sitarapay/bucketchain/api"
+	"github.com/sitarapay/bucketchain/internal/consensus/epochs"
 	"github.com/sitarapay/bucketchain/internal/node/config"
 	"github.com/sitarapay/bucketchain/internal/p2p/router"
 	"github.com/sitarapay/bucketchain/internal/p2p/transport"
@@ -23,6 +25,10 @@ func (p *process) openMesh(ctx context.Context) (socketCount int, err error) {
 		return 0, err
 	}
 	options := transport.Config{ChainID: p.Chain.ID, Directory: p.Directory, Key: p.Keys.NodeKey, Logger: p.logger}
+	options.IsEpochOutdated = func() bool {
+		epoch := p.Directory.GetLatestEpoch().Epoch
+		return epoch.Record != nil && time.Since(epochs.GetDueTime(epoch)) > time.Duration(epoch.Configuration.EpochDurationMS)*time.Millisecond
+	}
 	listed, pinnedHosts := book.Resolve(p.Directory)
 	isListed := func(peer wire.Peer) bool { return listed[p.Directory.GetMember(peer).Key] != "" }
 	p.announcements = p.openAddressGossip(isListed)

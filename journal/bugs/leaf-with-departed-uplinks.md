@@ -17,3 +17,6 @@ A leaf dialed only the uplinks of its latest epoch, and learns later epochs only
 **Still open.** A node with an empty disk needs one running node in its address book. Accepting an unknown key that claims later epochs needs a new handshake.
 
 Tests: `TestLeafWithoutAnUplinkConnectsToAnotherNodeUntilOneReturns`, `TestLeafHasAnUplinkAmongTheReplacedAndAmongTheNewProducers`, `TestHostLearnsThatPeersRefuseItsKeyUntilOneAccepts`.
+
+**A departed uplink that still runs.** An independent test of the fix found that one such uplink kept a leaf at its last block, because spares were dialed only without any uplink.
+They are now also dialed while under half are connected and the leaf's latest epoch is a whole duration overdue (`TestOutdatedLeafWithOneUplinkAlsoConnectsToAnotherNode`). Dialing at every stall would double all connections in a halt.

@@ -17,6 +17,8 @@ import (
 
 // Config describes one node of a mesh.
 type Config struct {
+	// IsEpochOutdated reports whether the latest known epoch should have ended long ago. It is safe for concurrent use, and may be nil.
+	IsEpochOutdated func() bool
 	// ChainID is bound into the handshake, so that nodes of different chains never connect.
 	ChainID protocol.Hash
 	// Key is this node's key, which Directory must have.

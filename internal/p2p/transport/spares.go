@@ -21,6 +21,12 @@ type spareLinks struct {
 
 func (m *Mesh) isConnected(peer wire.Peer) bool { return m.links.At(peer).current.Load() != nil }
 
+// hasUsefulUplink is false while the leaf lacks epochs and reaches under half of its uplinks, which may have left and still run.
+func (m *Mesh) hasUsefulUplink(t *topology) bool {
+	connectedCount := len(slices.DeleteFunc(slices.Clone(t.dialedPeers), func(peer wire.Peer) bool { return !m.isConnected(peer) }))
+	return connectedCount > 0 && (2*connectedCount >= len(t.dialedPeers) || m.config.IsEpochOutdated == nil || !m.config.IsEpochOutdated())
+}
+
 // updateSpares dials up to membership.UplinkCount other nodes in each round, and closes them once an uplink is connected.
 func (m *Mesh) updateSpares() {
 	t, s := m.topology.Load(), &m.spares
@@ -33,7 +39,7 @@ func (m *Mesh) updateSpares() {
 		defer link.mutex.Unlock()
 		return t.isDialed(peer) || !link.isDialing && link.current.Load() == nil
 	})
-	if slices.ContainsFunc(t.dialedPeers, m.isConnected) {
+	if m.hasUsefulUplink(t) {
 		for _, peer := range s.peers {
 			if current := m.links.At(peer).current.Load(); current != nil {
 				current.close(errNoLink)

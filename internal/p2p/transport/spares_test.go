@@ -45,6 +45,21 @@ func TestLeafWithoutAnUplinkConnectsToAnotherNodeUntilOneReturns(t *testing.T) {
 	}
 }
 
+func TestOutdatedLeafWithOneUplinkAlsoConnectsToAnotherNode(t *testing.T) {
+	t.Parallel()
+	options := testchain.NewOptions()
+	options.EpochDuration = 16 * time.Second
+	configs := createFounderConfigs(t, testchain.New(options))
+	configs[len(configs)-1].IsEpochOutdated = func() bool { return true }
+	leaf := startNode(t, configs[len(configs)-1])
+	uplinks, spare := leaf.topology.Load().dialedPeers, wire.Peer(0)
+	for slices.Contains(uplinks, spare) {
+		spare++
+	}
+	expectConnection(t, leaf, startNode(t, configs[uplinks[0]]))
+	expectConnection(t, leaf, startNode(t, configs[spare]))
+}
+
 func TestHostLearnsThatPeersRefuseItsKeyUntilOneAccepts(t *testing.T) {
 	t.Parallel()
 	configs := createConfigs(t, 3)
