@@ -30,6 +30,7 @@ The [known issues](../README.md#known-issues) list each open cause with its expe
 - A gateway without a state waited up to 28 s while its upstream offered an older shared snapshot. One returned a receipt only at the timeout of `wait=final`, after a snapshot had skipped that block. Gateways never answer `dropped`, and `wait=final` reports it only at its timeout.
 - A version 1 `state.snapshot` above the head, whose epoch is lost, ends the start. A producer that an earlier build advanced past epoch 1 without the migration needs an empty data directory.
 - If every producer streams junk for a history page, a search lasts until its size limit or the caller's timeout. The second pass over a backlog of over 5,000 transfers keeps a trickling endpoint.
+- Root can run a node in an empty volume of another user, but `producer restore` refuses that volume.
 - A seed's address book can name private addresses for founders.
 - Go and TypeScript derive different references for a key with over 30 combining marks, so only one accepts such a prepared file.
 - At full size, a load above the capacity gets far fewer receipts in time than its blocks carry, and single orderings take seconds ([where-the-time-goes.md](where-the-time-goes.md#the-last-runs-at-full-size)).
