@@ -89,6 +89,9 @@ func TestGatewayAheadOfTheSharedSnapshotFetchesBlocks(t *testing.T) {
 		if len(heads) != strings.Count(log, "downloading a snapshot") {
 			t.Fatalf("a request for a snapshot has no final_number:\n%s", log)
 		}
+		if maxCount := 3 + int(waitForNumber(t, producerURL, 0)-number)/5; len(heads) > maxCount {
+			t.Fatalf("the gateway asked for %d snapshots, expected at most 3 and one for each 5 later blocks, which is %d", len(heads), maxCount)
+		}
 		for index := 3; index < len(heads); index++ {
 			if heads[index][1] == heads[index-3][1] {
 				t.Fatalf("the gateway kept asking for a snapshot that is below its head, %s", heads[index][1])

@@ -103,7 +103,7 @@ func (a *Approver) HandleProposal(sender wire.Peer, update *protocol.Update, rou
 			a.nextWarningTime = arrivalTime + gracePeriod
 			reason := "this host has been running or connected to other hosts for under two grace periods"
 			if !isTimely {
-				reason = "its timestamp is over a grace period from this host's clock"
+				reason = "its timestamp is over a grace period from this host's clock, or far ahead of the latest block's"
 			}
 			a.Logger.Warn("not approving an update", "producer", a.Directory.GetMember(sender).Name, "reason", reason, "grace_period", gracePeriod)
 		}
