@@ -2,6 +2,7 @@ package checker_test
 
 import (
 	"bytes"
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/sitarapay/bucketchain/internal/checker/bucketstore"
 	"github.com/sitarapay/bucketchain/internal/p2p/wire"
+	"github.com/sitarapay/bucketchain/internal/testing/knownbug"
 	"github.com/sitarapay/bucketchain/internal/testing/testchain"
 	"github.com/sitarapay/bucketchain/protocol"
 )
@@ -105,4 +107,59 @@ func TestRestoreEndsIfNoPeerHasTheBlocks(t *testing.T) {
 	}
 	n.wipeHosts(n.hosts[0])
 	n.advanceUntil("the host is ready", func() bool { return n.hosts[0].GetStatus().Ready })
+}
+
+func TestRestoreContinuesAfterEveryPeerRestarts(t *testing.T) {
+	n, blocks := startHostsWithBlocks(t)
+	host := n.hosts[0]
+	expected := n.listStoredBuckets(host, blocks)
+	n.isDropped = func(sent envelope) bool {
+		_, isAnswer := sent.message.(*wire.StoredBuckets)
+		return isAnswer
+	}
+	n.wipeHosts(host)
+	n.advanceUntil("the restore begins", func() bool { return strings.Contains(host.GetStatus().Detail, "now at number") })
+	n.crashHosts(n.hosts[1:]...)
+	n.isDropped = func(envelope) bool { return false }
+	n.advance(5)
+	n.startHosts(n.hosts[1:]...)
+	n.advanceUntil("the host is ready", func() bool { return host.GetStatus().Ready })
+	if !reflect.DeepEqual(n.listStoredBuckets(host, blocks), expected) {
+		t.Fatal("the host has other buckets than before its disk was replaced")
+	}
+}
+
+func TestRestoreEndsAlthoughAPeerStaysDownAndNoOtherHasTheBlocks(t *testing.T) {
+	t.Parallel()
+	n := startNodes(newNetwork(t, func(options *testchain.Options) { options.HostCount, options.CheckerCount = 8, 48 }), nil)
+	n.waitForBlocks(20, time.Minute)
+	n.isDropped = func(sent envelope) bool {
+		request, isRequest := sent.message.(*wire.FinalRequest)
+		return isRequest && request.Number > 0 && request.Number < 15
+	}
+	n.crashHosts(n.hosts[1])
+	n.wipeHosts(n.hosts[0])
+	n.waitUntilReady(time.Minute, n.hosts[0])
+}
+
+func TestKnownBugLeafWithANewDiskRestoresNoBlock(t *testing.T) {
+	n := startAttachedNetwork(t, nil)
+	n.submitTransfers(0)
+	n.waitForBlocks(10, time.Minute)
+	leaf, number := n.leaves[0], n.getFinalNumber()-8
+	hasCertificate := func() bool {
+		certificate, err := leaf.records.GetCertificate(number)
+		n.check(err)
+		return certificate != nil
+	}
+	if !hasCertificate() {
+		t.Fatalf("the leaf lacks the certificate of number %d before its disk is replaced", number)
+	}
+	n.wipeHosts(leaf)
+	n.waitUntilReady(time.Minute, leaf)
+	var violation error
+	if !hasCertificate() {
+		violation = fmt.Errorf("the leaf is ready without the block of number %d", number)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

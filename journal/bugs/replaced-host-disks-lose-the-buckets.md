@@ -12,6 +12,8 @@ The messages exist already. A host now also answers other mesh hosts, one reques
 | Whole blocks from producers | 50 times the bytes at 100 buckets, on the links that finality needs |
 | Leaves restore too | They reach only their uplinks, and each bucket then has hundreds of copies |
 
-The cost is the wait for `/readyz`: at least 80 s with three peers at one block a second, and longer in proportion with a shorter interval. The host votes meanwhile. It does not restore blocks of an epoch whose bond table is gone, since it cannot tell its buckets; that needs epochs shorter than the retention and a changed pool.
+The cost is the wait for `/readyz`: at least 80 s with three peers at one block a second, and longer in proportion with a shorter interval. The host votes meanwhile.
 
 `TestReplacingEveryDiskInTurnLosesNoBucket`, `TestRestoreSurvivesAPartitionARestartAndAFalseBucket` and `TestRestoreEndsIfNoPeerHasTheBlocks` show it.
+
+A leaf and an only mesh host restore nothing (`TestKnownBugLeafWithANewDiskRestoresNoBlock`).

@@ -16,12 +16,12 @@ func NewBucketLister(epoch *membership.Epoch, certificate *protocol.Certificate)
 	return func(host wire.Peer) iter.Seq[uint32] { return r.listHostBuckets(epoch, host) }
 }
 
-// VerifyStoredBucket checks a bucket of a wire.StoredBuckets against its header, and returns it without a multiproof.
-func VerifyStoredBucket(chain *protocol.Chain, header *protocol.Header, data protocol.BucketData) (protocol.BucketData, error) {
+// VerifyStoredBucket checks a bucket of a wire.StoredBuckets against its header, and returns it without a multiproof, and its count of transfers.
+func VerifyStoredBucket(chain *protocol.Chain, header *protocol.Header, data protocol.BucketData) (protocol.BucketData, int, error) {
 	bucket := &rebuiltBucket{BucketData: data}
 	if err := bucket.verify(chain, header); err != nil {
-		return data, err
+		return data, 0, err
 	}
 	data.Payload = bucket.payload.Encode()
-	return data, nil
+	return data, len(bucket.ids), nil
 }
