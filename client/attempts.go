@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 )
@@ -17,11 +18,20 @@ const (
 	probeDivisor = 4
 )
 
+// An endpoint that has answered in full is no longer probed, so its duration bounds the other downloads instead.
+const (
+	answerDurationFactor = 4
+	// slowLinkExtension is added while the endpoints that have answered do not outnumber the remaining ones, since they may lie.
+	// It is twice the time of the largest history page at 128 kbit/s.
+	slowLinkExtension = time.Minute
+)
+
 // attempt is one call of a request of hedgeRequests.
 type attempt struct {
-	endpoint *Endpoint
-	meter    *downloadMeter
-	cancel   context.CancelFunc
+	endpoint  *Endpoint
+	meter     *downloadMeter
+	cancel    context.CancelFunc
+	startTime time.Time
 	// sizeBeforeProbe is the size of the download at the start of the running probe.
 	sizeBeforeProbe int
 }
@@ -35,6 +45,38 @@ type attemptSet struct {
 	// probeTime is when the running probe ends, or else when the next one starts.
 	probeTime time.Time
 	isProbing bool
+	// isPinned is set if the call has one endpoint although the client has several producers, so that no probe can replace it.
+	isPinned bool
+	// answerDurations has the sorted durations of the attempts that failed after a whole large answer.
+	answerDurations []time.Duration
+}
+
+// removeFailedAttempt removes the running attempt at index, which has ended with err.
+func (s *attemptSet) removeFailedAttempt(index int, err error) {
+	failed := s.running[index]
+	s.running = slices.Delete(s.running, index, index+1)
+	if failed.meter.getProgress().size > 0 && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, context.Canceled) {
+		s.answerDurations = append(s.answerDurations, time.Since(failed.startTime))
+		slices.Sort(s.answerDurations)
+	}
+	s.limitExtensions()
+}
+
+// limitExtensions bounds the timeouts of the running attempts by the median of answerDurations, or by slowLinkExtension if isPinned.
+func (s *attemptSet) limitExtensions() {
+	answerCount := len(s.answerDurations)
+	var maxExtension time.Duration
+	if answerCount > 0 {
+		maxExtension = answerDurationFactor * s.answerDurations[answerCount/2]
+	} else if !s.isPinned {
+		return
+	}
+	if answerCount <= len(s.running)+len(s.waiting) {
+		maxExtension += slowLinkExtension
+	}
+	for _, running := range s.running {
+		running.meter.limitExtension(maxExtension)
+	}
 }
 
 // getProgressEnd returns when no bytes of a running attempt count as progress any more.

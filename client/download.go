@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"sync"
 	"time"
 )
@@ -68,6 +69,20 @@ type downloadMeter struct {
 	progress downloadProgress
 	// hasOwnBytes is set once a byte was not shared.
 	hasOwnBytes bool
+	// maxExtension bounds the time that the bytes add to the timeout.
+	maxExtension time.Duration
+}
+
+func (m *downloadMeter) limitExtension(maxExtension time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.maxExtension = maxExtension
+}
+
+func (m *downloadMeter) getExtension() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return min(m.progress.duration, m.maxExtension)
 }
 
 func (m *downloadMeter) addBytes(size int, isShared bool) {
@@ -80,12 +95,12 @@ func (m *downloadMeter) addBytes(size int, isShared bool) {
 	p.size, p.endTime, p.duration = p.size+size, now.Add(extended), p.duration+extended-remaining
 }
 
-// getProgress has only the duration while all bytes are shared, since a second request then costs little.
+// getProgress is zero while all bytes are shared, since a second request then costs little.
 func (m *downloadMeter) getProgress() downloadProgress {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if !m.hasOwnBytes {
-		return downloadProgress{duration: m.progress.duration}
+		return downloadProgress{}
 	}
 	return m.progress
 }
@@ -93,13 +108,13 @@ func (m *downloadMeter) getProgress() downloadProgress {
 // withDownloadTimeout is context.WithTimeout, except that the timeout excludes the time in which bytes count as progress.
 // The cause of its end is context.DeadlineExceeded.
 func withDownloadTimeout(ctx context.Context, timeout time.Duration) (context.Context, *downloadMeter, context.CancelFunc) {
-	meter, deadline := &downloadMeter{}, time.Now().Add(timeout)
+	meter, deadline := &downloadMeter{maxExtension: math.MaxInt64}, time.Now().Add(timeout)
 	ctx, cancel := context.WithCancelCause(withDownloadObserver(ctx, meter.addBytes))
 	meter.mutex.Lock() // timer is set before its function can reset it
 	defer meter.mutex.Unlock()
 	var timer *time.Timer
 	timer = time.AfterFunc(timeout, func() {
-		if remaining := time.Until(deadline.Add(meter.getProgress().duration)); remaining > 0 && ctx.Err() == nil {
+		if remaining := time.Until(deadline.Add(meter.getExtension())); remaining > 0 && ctx.Err() == nil {
 			timer.Reset(remaining)
 		} else {
 			cancel(context.DeadlineExceeded)

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/sitarapay/bucketchain/api"
 )
 
 const (
@@ -32,7 +34,7 @@ func isTransient(err error) bool {
 
 // hedgeRequests returns the first success of request. It starts the next endpoint after each failure, and when the nth of
 // the running requests has taken n times hedgeDelay, but only for a probe while a large answer is arriving. That time is also
-// exempt from timeout. No call of request outlives it. The error joins the first few failures.
+// exempt from timeout, within attemptSet.limitExtensions. No call of request outlives it. The error joins the first few failures.
 func hedgeRequests[T any](ctx context.Context, c *Client, endpoints []*Endpoint, hedgeDelay, timeout time.Duration,
 	request func(context.Context, *Endpoint) (T, error)) (zero T, _ error) {
 	type result struct {
@@ -48,6 +50,7 @@ func hedgeRequests[T any](ctx context.Context, c *Client, endpoints []*Endpoint,
 	hedgeContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	set := &attemptSet{waiting: slices.Clip(endpoints), startTime: time.Now(), probeTime: time.Now().Add(firstProbeDelay)}
+	set.isPinned = len(endpoints) == 1 && len(c.endpoints.listEndpoints(api.RoleProducer)) > 1
 	results := make(chan result)
 	var hedgeTime time.Time
 	// latest is the attempt that is overdue at hedgeTime, or nil.
@@ -57,8 +60,9 @@ func hedgeRequests[T any](ctx context.Context, c *Client, endpoints []*Endpoint,
 			return
 		}
 		requestContext, meter, cancel := withDownloadTimeout(hedgeContext, timeout)
-		started := &attempt{endpoint: set.waiting[0], meter: meter, cancel: cancel}
+		started := &attempt{endpoint: set.waiting[0], meter: meter, cancel: cancel, startTime: time.Now()}
 		set.waiting, set.running, latest = set.waiting[1:], append(set.running, started), started
+		set.limitExtensions()
 		hedgeTime = time.Now().Add(hedgeDelay * time.Duration(len(set.running)))
 		requests.Go(func() {
 			value, err := request(requestContext, started.endpoint)
@@ -103,7 +107,11 @@ func hedgeRequests[T any](ctx context.Context, c *Client, endpoints []*Endpoint,
 			}
 			if index >= 0 { // a probe has cancelled any other
 				c.endpoints.recordFailure(finished.endpoint)
-				errs, set.running, hedgeTime, latest = append(errs, finished.err), slices.Delete(set.running, index, index+1), time.Time{}, nil
+				set.removeFailedAttempt(index, finished.err)
+				errs, hedgeTime, latest = append(errs, finished.err), time.Time{}, nil
+				if index > 0 && set.isProbing { // the next endpoint continues the probe
+					startAttempt()
+				}
 			}
 		}
 	}

@@ -232,3 +232,60 @@ func TestSearchLengthensItsPagesAtAnEndpointThatAnswersLate(t *testing.T) {
 		}
 	})
 }
+
+// No endpoint proves the account, so the read waits for all of them.
+func TestPaddedPageIsBoundedByTheOtherAnswers(t *testing.T) {
+	virtualnet.Run(t, func(t *testing.T) {
+		f, position := startBacklogFixture(t, linkCase{fastRate, 5000})
+		testapi.SetBehavior(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			_, _ = writer.Write(bytes.Repeat([]byte{' '}, 4<<20))
+		}, f.Producers[0])
+		testapi.SetBehavior(editHistory(func(list *api.TransactionList) { list.AccountProof = nil }), f.Producers[1:]...)
+		failures := make(chan error, 1)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		_ = f.openClient().WatchPayments(ctx, merchant, client.WatchOptions{Start: &position,
+			OnUpdate: func(*client.Statement) error { return errors.New("unexpected update") },
+			OnError:  func(err error) { failures <- err; cancel() }})
+		if len(failures) == 0 {
+			t.Error("the read of the first page did not end within 2 minutes")
+		}
+	})
+}
+
+func TestBacklogPartsLeaveAnEndpointThatBecomesSlow(t *testing.T) {
+	virtualnet.Run(t, func(t *testing.T) {
+		f, position := startBacklogFixture(t, linkCase{rate: fastRate})
+		link := &sharedLink{rate: fastRate}
+		slowLink := &sharedLink{rate: fastRate, trickleRates: map[string]int{f.config.Endpoints[0]: 5000}}
+		var isSlow atomic.Bool
+		f.config.HTTPClient.Transport = switchedLink{&isSlow, link, slowLink}
+		// The last part takes a long poll's timeout. One page from the slow endpoint takes 93 s.
+		ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+		defer cancel()
+		entryCount := 0
+		err := f.openClient().WatchPayments(ctx, merchant, client.WatchOptions{Start: &position, UpdateSize: 100, OnUpdate: func(update *client.Statement) error {
+			isSlow.Store(true)
+			if entryCount += len(update.Entries); entryCount == missedPaymentCount {
+				cancel()
+			}
+			return nil
+		}})
+		if entryCount != missedPaymentCount {
+			t.Errorf("the watch reported %d entries, expected %d: %v", entryCount, missedPaymentCount, err)
+		}
+	})
+}
+
+// switchedLink uses slow once isSlow is set, and fast before.
+type switchedLink struct {
+	isSlow     *atomic.Bool
+	fast, slow *sharedLink
+}
+
+func (l switchedLink) RoundTrip(request *http.Request) (*http.Response, error) {
+	if l.isSlow.Load() {
+		return l.slow.RoundTrip(request)
+	}
+	return l.fast.RoundTrip(request)
+}

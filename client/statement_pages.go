@@ -153,6 +153,9 @@ func (r *statementReader) readRemainder(ctx context.Context, alternatives []*End
 	if err := r.readLaterPages(ctx, alternatives); err != nil {
 		return nil, err
 	}
+	if r.account == nil { // the first page of a backlogPart may begin after its end
+		r.Receipts = slices.DeleteFunc(r.Receipts, func(receipt *Receipt) bool { return receipt.Certificate.Header.Number > r.end.Number })
+	}
 	return r.replayHistory()
 }
 

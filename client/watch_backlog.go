@@ -93,11 +93,7 @@ func (c *Checkpoint) undoTransfer(proof *protocol.TransactionProof) (isExact boo
 // readBacklogPart returns the transfers from start to the end of part.
 func (w *accountWatch) readBacklogPart(ctx context.Context, start Checkpoint, part backlogPart) (*Statement, error) {
 	reader := &statementReader{PaymentPage: &PaymentPage{NextCursor: part.cursor}, client: w.client, endpoint: part.endpoint, start: start, end: part.end}
-	if err := reader.readLaterPages(ctx, nil); err != nil {
-		return nil, err
-	}
-	reader.Receipts = slices.DeleteFunc(reader.Receipts, func(receipt *Receipt) bool { return receipt.Certificate.Header.Number > part.end.Number })
-	statement, err := reader.replayHistory()
+	statement, err := reader.readStatement(ctx, 0)
 	if err == nil && !statement.IsComplete {
 		return nil, part.endpoint.wrapError(fmt.Errorf("%w: its transfers up to number %d have changed", ErrUnexplainedBalance, part.end.Number))
 	}

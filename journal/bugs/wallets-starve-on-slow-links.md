@@ -26,4 +26,6 @@ The long poll of a watch keeps its fixed timeout, because no probe would replace
 
 **Cost.** Probes take up to a fifth of a slow link. If every endpoint sends junk for a page at over 32 kbit/s, only the size limit or the caller ends the read.
 
+The limits of the extension are in [trickling-endpoint-holds-a-read.md](trickling-endpoint-holds-a-read.md).
+
 **Tests.** `client/slow_link_test.go` and `sdk/typescript/test/slow-link.test.ts`: 30 epochs and 500 payments at 128 kbit/s within twice their bytes' time, and past an endpoint at 16 or 160 kbit/s.

@@ -107,3 +107,11 @@ test('an offline phone that has lost its epochs still reports a final payment', 
   const restarted = await openWallet();
   for (const payment of [await restarted.getPayment(REQUEST.idempotencyKey), await restarted.send(REQUEST)]) assert.deepEqual([payment?.state, payment?.id], ['final', id]);
 });
+
+test('maxFee is compared with min_fee after a fall', async () => {
+  const { network, storage } = await openIdleWallet({ minFee: 1000n });
+  const wallet = new Wallet(await network.openClient({ storage }), getTestSigner(0), { maxFee: 20n });
+  network.addEpoch({ parameters: { minFee: 2n } }, 1);
+  network.addBlock();
+  assert.equal((await wallet.send({ ...REQUEST, amount: 50n })).transfer?.fee, 2n);
+});

@@ -132,3 +132,30 @@ test('an endpoint with short, slow pages of epochs is replaced', async () => {
   };
   assert.equal((await wallet.send(REQUEST, { timeoutMs: 5000 })).state, 'final');
 });
+
+test('a watch leaves a source that becomes slow during a backlog', async () => {
+  const [network, controller] = [createNetwork(), new AbortController()];
+  const start = getCheckpoint(await (await network.openClient()).getAccount(getTestAddress(1)));
+  await addPayments(network);
+  let entryCount = 0;
+  const [fastFetch, slowFetch] = [createLinkFetch(network, { rate: 2500 }), createLinkFetch(network, { rate: 2500, trickleRate: 5 })];
+  const client = await network.openClient({ producerUrls: PRODUCER_URLS, preferredUrls: PRODUCER_URLS.slice(0, 1), fetch: (input, init) => (entryCount > 0 ? slowFetch : fastFetch)(input, init) });
+  // The last part takes a long poll's timeout. One page from the slow endpoint takes 93 s.
+  allowDuration(45_000).addEventListener('abort', () => controller.abort());
+  const onUpdate = ({ entries }: Statement) => (entryCount += entries.length) === PAYMENT_COUNT && controller.abort();
+  await client.watchPayments(getTestAddress(1), { start, onUpdate, updateSize: 100, signal: controller.signal });
+  assert.equal(entryCount, PAYMENT_COUNT);
+});
+
+test('the answers of the other endpoints bound a padded page', async () => {
+  const network = createNetwork();
+  const slowFetch = createLinkFetch({ fetch: () => Promise.resolve(new Response(' '.repeat(4 << 20))) } as unknown as MockNetwork, { rate: 5 });
+  const fetchPage: typeof fetch = (input, init) => {
+    if (!(input as string).includes('/transactions?')) return network.fetch(input, init);
+    return (input as string).includes('producer0') ? slowFetch(input, init) : Promise.resolve(new Response('{}'));
+  };
+  const client = await network.openClient({ producerUrls: PRODUCER_URLS, fetch: fetchPage });
+  const signal = allowDuration(60_000);
+  await assert.rejects(client.getStatement(getTestAddress(1), { signal }));
+  assert.ok(!signal.aborted);
+});

@@ -1,6 +1,6 @@
 // A slow download may be due to the link or to its endpoint. A probe tells which: it requests the same from another endpoint for a short time.
 // Each probe starts at twice the age at which the last one ended, so that probes take a bounded share of a slow link, and in the end outlast any endpoint that sends junk.
-import { DownloadMeter } from './download.ts';
+import { DownloadMeter, SLOW_LINK_EXTENSION_MS } from './download.ts';
 import type { Endpoint } from './endpoint.ts';
 import { createDeadline, type Deadline } from './timers.ts';
 
@@ -8,6 +8,8 @@ const FIRST_PROBE_DELAY_MS = 2000;
 const MIN_PROBE_DURATION_MS = 500;
 /** Divides the age of a read into the duration of its probe. */
 const PROBE_DIVISOR = 4;
+/** An endpoint that has answered in full is no longer probed, so this multiple of its duration bounds the other downloads instead. */
+const ANSWER_DURATION_FACTOR = 4;
 
 /** One endpoint's part in a read. */
 export class Attempt {
@@ -19,6 +21,8 @@ export class Attempt {
   /** It waits for an endpoint, and is not verifying an answer. */
   isWaiting = true;
   sizeBeforeProbe = 0;
+  /** The duration of its slowest request with a 2xx response. */
+  answerDurationMs: number | undefined;
 
   constructor(endpoint: Endpoint, delayMs: number, signal: AbortSignal) {
     this.endpoint = endpoint;
@@ -34,12 +38,28 @@ export class AttemptSet {
   readonly running = new Set<Attempt>();
   /** When the running probe ends, or else when the next one starts. */
   probeMs: number;
+  isProbing = false;
   private readonly startMs = performance.now();
-  private isProbing = false;
+  /** The sorted `answerDurationMs` of the attempts that have ended. */
+  private readonly answerDurationsMs: number[] = [];
 
   constructor(endpoints: Endpoint[], needsProbes: boolean) {
     this.waiting = endpoints;
     this.probeMs = needsProbes ? this.startMs + FIRST_PROBE_DELAY_MS : Infinity;
+  }
+
+  /** Removes an attempt that has ended. */
+  removeAttempt(attempt: Attempt): void {
+    if (!this.running.delete(attempt) || attempt.answerDurationMs === undefined) return;
+    this.answerDurationsMs.push(attempt.answerDurationMs);
+    this.answerDurationsMs.sort((left, right) => left - right);
+  }
+
+  /** Returns the most time that arriving bytes may add to the timeout of one request. A minority of answers may be lies, so it still allows for a slow link. */
+  getMaxExtensionMs(): number {
+    const answerCount = this.answerDurationsMs.length;
+    const medianMs = this.answerDurationsMs[answerCount >> 1] ?? Infinity;
+    return ANSWER_DURATION_FACTOR * medianMs + (answerCount > this.running.size + this.waiting.length ? 0 : SLOW_LINK_EXTENSION_MS);
   }
 
   /** Returns when no bytes of a running attempt count as progress any more. */

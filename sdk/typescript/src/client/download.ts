@@ -4,6 +4,8 @@
 const MS_PER_BYTE = 0.25;
 /** Bounds how long earlier bytes count as progress. A TLS record takes that long at the same rate. */
 const MAX_PAUSE_MS = 4000;
+/** Twice the time of the largest history page at 128 kbit/s. */
+export const SLOW_LINK_EXTENSION_MS = 60_000;
 
 /** Describes the bytes that have arrived for one or more requests. */
 export class DownloadMeter {

@@ -2,7 +2,7 @@
 import { concatBytes, decodeBase64, decodeText } from '../bytes.ts';
 import { BucketchainError, describeError, hasErrorCode, requireCondition } from '../errors.ts';
 import { decode, type Codec } from '../protocol/codec.ts';
-import { DownloadMeter } from './download.ts';
+import { DownloadMeter, SLOW_LINK_EXTENSION_MS } from './download.ts';
 import { parseEndpointUrl } from './endpoint-url.ts';
 import { createDeadline, sleepExtensibly, waitForAbort } from './timers.ts';
 
@@ -94,6 +94,8 @@ export interface RequestOptions {
    * the read of an account or a receipt that way. `isShared` is set for the epochs that the verification waits for.
    */
   onDownload?: (size: number, isShared?: boolean) => void;
+  /** Bounds the time that those parts add to the timeout. Default `SLOW_LINK_EXTENSION_MS`. */
+  getMaxExtensionMs?: () => number;
   /** Receives the duration of a request with a 2xx response. */
   onAnswer?: (durationMs: number) => void;
   /** Called when the verification of an answer waits for the proof of an epoch. `signal` also ends that wait. */
@@ -127,7 +129,7 @@ export class Endpoint {
   }
 
   /** Returns the body of a 2xx response, or throws an EndpointError. */
-  async requestBytes(path: string, { body, signal, extraTimeoutMs = 0, maxSize = DEFAULT_MAX_SIZE, onRequest, onDownload, onAnswer }: RequestOptions = {}): Promise<Uint8Array> {
+  async requestBytes(path: string, { body, signal, extraTimeoutMs = 0, maxSize = DEFAULT_MAX_SIZE, onRequest, onDownload, getMaxExtensionMs, onAnswer }: RequestOptions = {}): Promise<Uint8Array> {
     const deadline = createDeadline(Infinity, signal);
     const meter = new DownloadMeter();
     const addBytes = (size: number) => {
@@ -136,7 +138,7 @@ export class Endpoint {
     };
     onRequest?.();
     // The timeout holds even if the platform ignores the signal.
-    const timeout = sleepExtensibly(() => this.timeoutMs + extraTimeoutMs + meter.durationMs, deadline.signal).then(() => {
+    const timeout = sleepExtensibly(() => this.timeoutMs + extraTimeoutMs + Math.min(meter.durationMs, getMaxExtensionMs?.() ?? SLOW_LINK_EXTENSION_MS), deadline.signal).then(() => {
       deadline.cancel();
       throw new Error('timed out');
     });

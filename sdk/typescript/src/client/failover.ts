@@ -102,7 +102,9 @@ export async function requestWithFailover<T>(pools: EndpointPool[], request: End
         meter.addBytes(size);
         onDownload?.(size);
       },
+      getMaxExtensionMs: () => set.getMaxExtensionMs(),
       onAnswer: (durationMs) => {
+        attempt.answerDurationMs = Math.max(attempt.answerDurationMs ?? 0, durationMs);
         // The time to verify an answer is not the endpoint's.
         [attempt.dueMs, attempt.isWaiting] = [Infinity, false];
         hedgeTimer?.observeDuration(durationMs);
@@ -123,8 +125,11 @@ export async function requestWithFailover<T>(pools: EndpointPool[], request: End
       for (const other of slowerAttempts) penalizeEndpoint(other.endpoint);
     }
     if (results.sufficient ?? results.fatal) scope.cancel();
-    set.running.delete(attempt);
+    const isProbe = set.isProbing && [...set.running].indexOf(attempt) > 0;
+    set.removeAttempt(attempt);
     attempt.scope.cancel();
+    // The next endpoint continues the probe.
+    if (isProbe && !scope.signal.aborted) startAttempt();
   };
   /** Starts the next endpoint, if there is one. */
   const startAttempt = (): Attempt | undefined => {

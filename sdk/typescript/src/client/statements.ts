@@ -8,6 +8,7 @@ import { isEmptyAccount } from '../protocol/trie.ts';
 import { decodeTransactionList, verifyAccountAnswer, verifyReceipt } from './answers.ts';
 import type { ChainReader } from './chain-reader.ts';
 import { getArrayField, getField, type Endpoint, type RequestOptions } from './endpoint.ts';
+import { requestWithFailover } from './failover.ts';
 import { createEmptyCheckpoint, requestGenesisCheckpoint } from './genesis-account.ts';
 import { getPosition, MAX_HISTORY_PAGE_LENGTH, PAGE_REQUEST_OPTIONS, readFirstNumber, readNextCursor, retryLaterPage } from './history.ts';
 import { StoredValue } from './storage.ts';
@@ -35,6 +36,8 @@ interface StatementRequest extends RequestOptions, StatementRange {
   fallback?: ServedStatement;
   /** Replaces `signal` for the first page. */
   firstPageSignal?: AbortSignal;
+  /** Lets the other producers serve the later pages, for a read that is no attempt of `requestWithFailover`. */
+  allowsOtherSources?: boolean;
 }
 
 type BlockTime = Pick<AccountCheckpoint, 'timestampMs'>;
@@ -51,16 +54,17 @@ export interface ServedStatement {
 
 /** An unverified page, with the length that was requested. */
 interface ServedPage {
+  source: Endpoint;
   json: unknown;
   length: number;
 }
 
 async function requestPage(endpoint: Endpoint, { address, number }: AccountCheckpoint, length: number, query: string, options: RequestOptions): Promise<ServedPage> {
   const path = `/v1/accounts/${convertAddressToHex(address)}/transactions?after=${number}&allow_stale=true&limit=${length}${query}`;
-  return { json: await endpoint.requestJson(path, { ...options, ...PAGE_REQUEST_OPTIONS }), length };
+  return { source: endpoint, json: await endpoint.requestJson(path, { ...options, ...PAGE_REQUEST_OPTIONS }), length };
 }
 
-const requestLaterPage = ({ historySizer }: ChainReader, endpoint: Endpoint, start: AccountCheckpoint, cursor: string, options: RequestOptions) =>
+const requestLaterPageFrom = ({ historySizer }: ChainReader, endpoint: Endpoint, start: AccountCheckpoint, cursor: string, options: RequestOptions) =>
   retryLaterPage(() => historySizer.requestPage((length) => requestPage(endpoint, start, length, `&cursor=${encodeURIComponent(cursor)}`, options)), options.signal);
 
 /** Returns `Statement.firstServedNumber` as the page `json` states it, or 0 if the page covers every block of `range` after `start`. */
@@ -69,13 +73,23 @@ function readFirstServedNumber(json: unknown, start: AccountCheckpoint, { fromNu
   return firstNumber > start.number + 1n && firstNumber > fromNumber ? firstNumber : 0n;
 }
 
+/** Returns the page at `cursor` from `source`. With `allowsOtherSources`, a producer that has all blocks after `start` may replace a slow `source`. */
+function requestLaterPage(client: ChainReader, source: Endpoint, start: AccountCheckpoint, cursor: string, options: StatementRequest): Promise<ServedPage> {
+  if (!options.allowsOtherSources) return requestLaterPageFrom(client, source, start, cursor, options);
+  return requestWithFailover([[source], client.producers.filter((other) => other !== source)], async (endpoint, attemptOptions) => {
+    const page = await requestLaterPageFrom(client, endpoint, start, cursor, attemptOptions);
+    requireCondition(endpoint === source || readFirstServedNumber(page.json, start) === 0n, 'unavailable', `its history lacks blocks after number ${start.number}`);
+    return page;
+  }, { hedgeTimer: client.historyTimer, signal: options.signal });
+}
+
 const setFirstServedNumber = (statement: Statement, firstServedNumber: bigint): Statement => (firstServedNumber > 0n ? { ...statement, firstServedNumber } : statement);
 
 /**
  * Verifies the page `served` and the later ones, and passes each receipt to `onReceipt` with the cursor of its page, unless that is the first.
  * Each page but the last must be full, and positions must fall, so the account's true history bounds the work. Returns the last page.
  */
-async function readPages(client: ChainReader, endpoint: Endpoint, start: AccountCheckpoint, served: ServedPage, options: RequestOptions, onReceipt: (receipt: VerifiedReceipt, cursor?: string) => void): Promise<unknown> {
+async function readPages(client: ChainReader, start: AccountCheckpoint, served: ServedPage, options: StatementRequest, onReceipt: (receipt: VerifiedReceipt, cursor?: string) => void): Promise<unknown> {
   for (let lastPosition = 1n << 128n, cursor: string | undefined; ; ) {
     const { json, length } = served;
     const page = decodeTransactionList(json, MAX_HISTORY_PAGE_LENGTH + 1);
@@ -87,7 +101,7 @@ async function readPages(client: ChainReader, endpoint: Endpoint, start: Account
       onReceipt(receipt, cursor);
     }
     if ((cursor = page.length < length ? undefined : readNextCursor(json)) === undefined) return json;
-    served = await requestLaterPage(client, endpoint, start, cursor, options);
+    served = await requestLaterPage(client, served.source, start, cursor, options);
   }
 }
 
@@ -107,7 +121,7 @@ export async function readStatement(client: ChainReader, endpoint: Endpoint, sta
   const latest = getCheckpoint(await verifyAccountAnswer(client.verifier, { certificate: getField(last, 'certificate'), proof: getField(json, 'account_proof') }, start.address, minNumber, options));
   const backlog: BacklogPart[] = [];
   let [end, receipts] = [latest, [] as VerifiedReceipt[]];
-  const lastPage = await readPages(client, endpoint, start, firstPage, options, (receipt, cursor) => {
+  const lastPage = await readPages(client, start, firstPage, options, (receipt, cursor) => {
     const { number, timestampMs } = receipt.block.header;
     if (cursor !== undefined && receipts.length >= partSize && number !== receipts[receipts.length - 1]?.block.header.number) {
       const state = undoReceipts(end, receipts);
@@ -125,7 +139,8 @@ export async function readStatement(client: ChainReader, endpoint: Endpoint, sta
 /** Replays the transfers from `start` to the end of `part`. */
 export async function readPartStatement(client: ChainReader, start: AccountCheckpoint, { endpoint, cursor, end }: BacklogPart, signal?: AbortSignal): Promise<Statement> {
   const receipts: VerifiedReceipt[] = [];
-  const lastPage = await readPages(client, endpoint, start, await requestLaterPage(client, endpoint, start, cursor, { signal }), { signal }, (receipt) => {
+  const options = { signal, allowsOtherSources: true };
+  const lastPage = await readPages(client, start, await requestLaterPage(client, endpoint, start, cursor, options), options, (receipt) => {
     if (receipt.block.header.number <= end.number) receipts.push(receipt);
   });
   return setFirstServedNumber(replayReceipts(start, end, receipts.reverse(), {}), readFirstServedNumber(lastPage, start));

@@ -44,7 +44,7 @@ async function pollStatement(client: ChainReader, endpoint: Endpoint, start: Acc
   // No probe replaces this endpoint, so its bytes do not extend the time for the first page.
   const firstPage = createDeadline(waitMs + POLL_ALLOWANCE_MS, signal);
   try {
-    const served = await readStatement(client, endpoint, start, { ...poll, signal, firstPageSignal: firstPage.signal }).finally(firstPage.cancel);
+    const served = await readStatement(client, endpoint, start, { ...poll, signal, firstPageSignal: firstPage.signal, allowsOtherSources: true }).finally(firstPage.cancel);
     const { statement, head } = served;
     const isEarly = statement.entries.length === 0 && performance.now() - startMs < waitMs / 2;
     if (statement.isComplete && statement.firstServedNumber === undefined && client.liveness.hasRecentTimestamp(head) && !isEarly) return served;

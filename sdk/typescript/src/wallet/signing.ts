@@ -131,7 +131,7 @@ export class PaymentSigner {
     let unsigned = await this.selectUnsigned(payments);
     if (unsigned.length === 0) return;
     // An epoch that the client lacks may accept a fee that the known one refuses.
-    if (unsigned.some((terms) => terms.isFeeNamed && (terms.fee < this.getNextMinFee() || hasExcessiveFee(client.chain, terms)))) {
+    if (unsigned.some((terms) => (terms.isFeeNamed ? terms.fee < this.getNextMinFee() || hasExcessiveFee(client.chain, terms) : this.exceedsMaxFee(client.chain.parameters.minFee)))) {
       await this.waitForAccount(signal);
       await client.verifier.fetchAnnouncedEpoch(signal);
     }
@@ -231,11 +231,16 @@ export class PaymentSigner {
     return (recipient === this.address ? 0n : amount) + (kind === 'sponsored' ? 0n : fee);
   }
 
+  private exceedsMaxFee(fee: bigint): boolean {
+    const { maxFee, sponsor } = this.options;
+    return sponsor === undefined && maxFee !== undefined && fee > maxFee;
+  }
+
   /** Gives the current `min_fee` to each payment that has no fee of its own or too low a default, and throws unless all can be signed. */
   private checkTerms(payments: PaymentTerms[]): void {
-    const { client: { chain }, maxFee, sponsor } = this.options;
+    const { client: { chain }, maxFee } = this.options;
     for (const terms of payments) {
-      requireCondition(terms.isFeeNamed || sponsor !== undefined || maxFee === undefined || chain.parameters.minFee <= maxFee, 'excessive_fee', `min_fee is ${chain.parameters.minFee}, and maxFee is ${String(maxFee)}`);
+      requireCondition(terms.isFeeNamed || !this.exceedsMaxFee(chain.parameters.minFee), 'excessive_fee', `min_fee is ${chain.parameters.minFee}, and maxFee is ${String(maxFee)}`);
       if (!terms.isFeeNamed && (terms.needsGoingFee === true || terms.fee < chain.parameters.minFee)) terms.fee = chain.parameters.minFee;
       requireSignableTerms(chain, terms, this.getNextMinFee());
     }
