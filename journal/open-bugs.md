@@ -11,7 +11,7 @@ The [known issues](../README.md#known-issues) list each open cause with its expe
 - A request that is issued again after its payment gets a later start, so `request-status` of the new URI says `open`. An `Invoice` without a start has no lower bound. A queued TypeScript payment of a request may be signed on a successor.
 - A queued deposit whose block is pruned is hidden from `stake bond`.
 - A replaced archive is disconnected after two epochs. By reading, its successor then stays not ready and needs a file backup of it.
-- A wiped host restores no buckets of an epoch whose bond table is gone, a leaf restores none, and buckets that damage removes are not fetched again.
+- A wiped host skips a bucket whose only other holder is down for over 30 s, and asks 4 hosts for each certificate. Buckets that damage removes are not fetched again. Peers of build a65195e7 ignore its requests.
 - Copying a migration's plan over the genesis file skips the check of the signed settings. By reading, a holder drops a last number if it lacks the earlier pool's hosts, as after an import during a change of the pool.
 - Stored votes and double-vote evidence use the epoch of the header's own number, so votes for a header with a false number may be missing.
 - A batch whose transfers are all refused answers with the first error only, which a client may apply to a transfer whose own answer is `pruned`.
@@ -29,7 +29,8 @@ The [known issues](../README.md#known-issues) list each open cause with its expe
 - A wallet that knows an announced `bond_amount` could not bond until that epoch, in one run. A repeated `stake apply` failed once because the configuration applied during the command.
 - A gateway without a state waited up to 28 s while its upstream offered an older shared snapshot. One returned a receipt only at the timeout of `wait=final`, after a snapshot had skipped that block. Gateways never answer `dropped`, and `wait=final` reports it only at its timeout.
 - A version 1 `state.snapshot` above the head, whose epoch is lost, ends the start. A producer that an earlier build advanced past epoch 1 without the migration needs an empty data directory.
-- If every producer streams junk for a history page, a search lasts until its size limit or the caller's timeout. The second pass over a backlog of over 5,000 transfers keeps a trickling endpoint.
+- If no endpoint completes an answer, only the size limit or the caller ends a wallet's download above 32 kbit/s. If most endpoints quickly answer that they lack a page, the one that has it gets little more than the plain timeout, so Go may fail at 128 kbit/s.
+- A leaf forgets proven addresses at a restart, so its dials of a mesh host that is down then back off for up to a day. A proven address that passes to a third party is redialed without a bound.
 - Root can run a node in an empty volume of another user, but `producer restore` refuses that volume.
 - A seed's address book can name private addresses for founders.
 - Go and TypeScript derive different references for a key with over 30 combining marks, so only one accepts such a prepared file.
@@ -63,6 +64,7 @@ The [known issues](../README.md#known-issues) list each open cause with its expe
 ## Gaps in the checks
 
 - No fault scenario limits a link, so the fixes of [repeated requests](bugs/repeated-requests-fill-links.md) have only component tests in CI. The clients' slow links were tested without a deep TCP queue.
+- Only scripts on real processes show a restore of buckets across an epoch without a bond table, a censor's padded false epoch, and a Go sender whose clock is set back. [Some changed tests](bugs/test-review-after-the-fixes.md) are weaker or unchecked.
 - Read errors are tested for segments, the index and `ordering.log`, and not on real processes. The test that changes every parameter has no gateway, client or connector.
 - One seed in eight catches the planted bug `producers_choose_notices`, and others may be as fragile. `cmd/bucketchain/epochs_test.go` expects exact rewards, so a host that stalls for whole epochs can fail it.
 - Three relay tests and two sizing assertions still follow a slower product ([release-check.md](release-check.md#fault-tests-that-changed-since-ec6c716)). `list-flood` only reports whether memory levels off.
