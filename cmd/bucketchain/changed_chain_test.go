@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -181,6 +182,8 @@ func (c *changedChain) restartAfterDamage(n *changedNode, isSnapshotDamaged bool
 	}
 }
 
+var allDamageFlag = flag.Bool("all-damage", false, "apply each kind of damage to each file, in place of one kind, which keeps this package within the default timeout on 2 cores")
+
 func (c *changedChain) damageEachFile(n *changedNode, random *rand.Rand) {
 	t := c.t
 	for kind, damage := range []func(path string, content []byte, offset int) error{
@@ -192,6 +195,9 @@ func (c *changedChain) damageEachFile(n *changedNode, random *rand.Rand) {
 		func(path string, _ []byte, _ int) error { return os.Remove(path) },
 	} {
 		for position, isLast := 0, false; !isLast; position++ {
+			if !*allDamageFlag {
+				position += (kind - position%3 + 3) % 3
+			}
 			n.stop(t)
 			paths := listFileKinds(t, random, n.DataDirectory)
 			path := paths[min(position, len(paths)-1)]
