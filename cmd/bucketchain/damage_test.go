@@ -71,6 +71,10 @@ func TestChangedBitInEachRegionOfEachFileOfEachRole(t *testing.T) {
 	runJSON(t, &payment, "wallet", "send", "--genesis", manifest.Genesis, "--endpoints", manifest.Nodes[0].APIURL, "--state-dir", filepath.Join(directory, "wallet"),
 		"--test-account", "0", "--to-test-account", "1", "--amount", "250")
 	lastNumber := waitForNumber(t, manifest.Nodes[2].APIURL, max(payment.Number, 40))
+	waitUntil(t, "the gateway has the blocks before its snapshot", func() bool {
+		return fetchStoredAnswer(http.DefaultClient, manifest.Nodes[2].APIURL+"/v1/blocks/1").status == http.StatusOK &&
+			fetchStoredAnswer(http.DefaultClient, manifest.Nodes[2].APIURL+"/v1/certificates/20").status == http.StatusOK
+	})
 	stopDevnet(t, network, manifest)
 	paths := []string{"/v1/transactions/" + payment.ID.String()}
 	for number := uint64(1); number <= lastNumber; number++ {

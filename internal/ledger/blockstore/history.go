@@ -31,22 +31,25 @@ func listOldSnapshots(names []string) (numbers []uint64) {
 }
 
 // KeepSnapshot stores snapshot as an old one, unless the stored blocks of less than oldSnapshotInterval lead to it from
-// another. It deletes those whose next block is pruned.
+// another. If none leads to it, it keeps the stored snapshot instead, from which the blocks since a download can be exported. It deletes those whose next block is pruned.
 func (s *Store) KeepSnapshot(certificate *protocol.Certificate, snapshot *state.Snapshot) error {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
 	names, err := s.FileSystem.ListFiles()
 	current, _ := s.getView()
-	isDue := snapshot.Number >= s.snapshotNumber.Load() // Otherwise a download has replaced its state.
+	storedNumber, firstNumber, isFirst := s.snapshotNumber.Load(), s.GetFirstNumber(snapshot.Number), true
+	isDue := snapshot.Number >= storedNumber // Otherwise a download has replaced its state.
 	for _, number := range listOldSnapshots(names) {
 		if number+1 < current.First {
 			err = errors.Join(err, s.FileSystem.Remove(fmt.Sprintf(oldSnapshotFormat, number)))
-		} else if number+1 >= s.GetFirstNumber(snapshot.Number) && number+epochstore.CountBlocks(s.Chain, snapshot.Number, oldSnapshotInterval) > snapshot.Number {
-			isDue = false
+		} else if number+1 >= firstNumber {
+			isFirst, isDue = false, isDue && number+epochstore.CountBlocks(s.Chain, snapshot.Number, oldSnapshotInterval) <= snapshot.Number
 		}
 	}
 	if err != nil || !isDue {
 		return err
+	} else if isFirst && storedNumber > 0 && storedNumber+1 >= firstNumber {
+		return s.copySnapshotFile(fmt.Sprintf(oldSnapshotFormat, storedNumber))
 	}
 	return s.writeSnapshotFile(fmt.Sprintf(oldSnapshotFormat, snapshot.Number), certificate, snapshot)
 }

@@ -51,15 +51,34 @@ func EncodeSnapshotPrefix(certificate *protocol.Certificate) []byte {
 
 // writeSnapshotFile atomically and durably replaces the file name. The caller holds snapshotMutex.
 func (f snapshotFiles) writeSnapshotFile(name string, certificate *protocol.Certificate, snapshot *state.Snapshot) error {
+	return f.replaceFile(name, func(writer io.Writer) error {
+		_, prefixErr := writer.Write(EncodeSnapshotPrefix(certificate))
+		_, stateErr := snapshot.WriteTo(writer)
+		return errors.Join(prefixErr, stateErr)
+	})
+}
+
+// copySnapshotFile is writeSnapshotFile for the stored snapshot.
+func (f snapshotFiles) copySnapshotFile(name string) error {
+	file, size, err := f.fileSystem.OpenReader(snapshotFileName)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return f.replaceFile(name, func(writer io.Writer) error {
+		_, err := io.Copy(writer, io.NewSectionReader(file, 0, size))
+		return err
+	})
+}
+
+func (f snapshotFiles) replaceFile(name string, write func(io.Writer) error) error {
 	const temporaryName = snapshotFileName + ".tmp"
 	file, err := f.fileSystem.OpenFile(temporaryName, 0)
 	if err != nil {
 		return err
 	}
 	writer := bufio.NewWriterSize(syncingWriter{file}, snapshotSyncSize)
-	_, prefixErr := writer.Write(EncodeSnapshotPrefix(certificate))
-	_, stateErr := snapshot.WriteTo(writer)
-	if err := errors.Join(prefixErr, stateErr, writer.Flush(), file.Close()); err != nil {
+	if err := errors.Join(write(writer), writer.Flush(), file.Close()); err != nil {
 		return err
 	}
 	return f.renameDurably(temporaryName, name)

@@ -138,7 +138,8 @@ func (s *Server) readBlocks(request *wire.BlocksRequest) (wire.Message, error) {
 func (s *Server) openSnapshot(served *servedSnapshot) wire.Message {
 	served.mutex.Lock()
 	defer served.mutex.Unlock()
-	if now := s.Loop.Elapsed(); served.snapshot == nil || now >= served.openedAt+served.maxAge {
+	// No node accepts the state of number 0, so sharing it would refuse every gateway until it is closed.
+	if now := s.Loop.Elapsed(); served.snapshot == nil || served.snapshot.Number == 0 || now >= served.openedAt+served.maxAge {
 		served.close()
 		if !s.ledger.ReadHead(func(head *protocol.Certificate, accounts *state.State) {
 			served.snapshot, served.openedAt = accounts.OpenSnapshot(), now
