@@ -40,6 +40,8 @@ var epochBugs = []plantedBug{
 	}}},
 	{"epochs_can_be_rushed", []Promise{PromiseEpochs}, []patch{{
 		"internal/checker/approval/approver.go", ".Abs() <= gracePeriod", " <= gracePeriod",
+	}, {
+		"internal/checker/approval/approver.go", "isTimely = isTimely && update.TimestampMS <=", "_ = update.TimestampMS <=",
 	}}},
 	{"first_block_without_payouts", []Promise{PromiseProgress, PromiseValidBlocks}, []patch{{
 		"internal/producer/proposal/build.go", "s.Chain.BuildListed(s.Parent, ", "s.Chain.MergeLists(",
