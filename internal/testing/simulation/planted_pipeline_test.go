@@ -11,7 +11,7 @@ import (
 var version2Bugs = []plantedBug{
 	{"vote_before_parent_certificate", []Promise{PromiseValidBlocks, PromiseSingleChain}, []patch{{
 		"internal/checker/blocks/inputs.go", "\t\tif parent != nil && t.Chain.CheckSuccession(",
-		`if sealed := t.findBlock(header.ParentHash); parent == nil && sealed != nil { parent = &protocol.Certificate{Header: sealed.Sealed.Header} }
+		`if sealed := t.findBlock(header.ParentHash); parent == nil && sealed != nil { parent = &protocol.Certificate{Header: sealed.Sealed.Header, Signers: protocol.NewBitmap(int(t.Chain.GetEpoch(sealed.Sealed.Header.Number).CheckerCount))} }
 		if parent != nil && t.Chain.CheckSuccession(`,
 	}}},
 	{"seal_share_before_log_sync", []Promise{PromiseSingleSeal}, []patch{{
