@@ -20,6 +20,8 @@ import (
 const (
 	// maxBlockCount bounds the table. Honest producers need three: the latest final block and the next two.
 	maxBlockCount = 6
+	// minEvictionAge keeps two headers outside the open heights from evicting each other with each answer to their requests.
+	minEvictionAge = 100 * time.Millisecond
 	// observedHeightCount is how far below the decided height a sealed header is still checked for a double seal.
 	observedHeightCount = 8
 	// A sealed header whose height is undecided after headerGossipDelay is passed to headerFanout hosts, in case
@@ -259,7 +261,7 @@ func (t *Table) evictBlock(height uint64) bool {
 	isOpen := func(height uint64) bool { return height > decidedHeight && height <= decidedHeight+t.Chain.GetDepth() }
 	unsigned := slices.DeleteFunc(slices.Clone(t.blocks), func(block *Block) bool { return signed != nil && block.Sealed.Header == signed.Header })
 	index := slices.IndexFunc(unsigned, func(block *Block) bool { return !isOpen(block.GetHeight()) })
-	if index < 0 && !isOpen(height) {
+	if !isOpen(height) && (index < 0 || t.Loop.Elapsed() < unsigned[index].openTime+minEvictionAge) {
 		return false
 	}
 	t.dropBlock(unsigned[max(index, 0)])

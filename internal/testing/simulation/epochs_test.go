@@ -105,3 +105,19 @@ func TestMutatedMessagesStopNoNodeAtBoundaries(t *testing.T) {
 		}
 	}
 }
+
+// In this seed two headers compete for the last position of a host's block table. A change of the schedule can move that to another seed.
+func TestEquivocatedLaterHeadersCauseNoRequestStorm(t *testing.T) {
+	t.Parallel()
+	const maxMessageCount = 300_000
+	messageCount := 0
+	result := Run(2141, Options{PipelineDepth: 2, EpochDuration: shortEpochDuration, setUp: func(s *simulation) {
+		s.network.Filter = func(sender, receiver wire.Peer, message wire.Message) bool {
+			messageCount++
+			return messageCount <= maxMessageCount && s.isDelivered(sender, receiver, message)
+		}
+	}})
+	if t.Logf("%d messages", messageCount); messageCount > maxMessageCount || result.Violation != nil {
+		t.Errorf("expected at most %d messages and no violation, got %v", maxMessageCount, result.Violation)
+	}
+}
