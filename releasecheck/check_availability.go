@@ -112,8 +112,10 @@ func checkListProgress(a *analysis, p *promiseResult) {
 }
 
 // checkReadyHosts covers each series of consecutive ready polls of a host in which it learned the blocks of a stall timeout.
+// It omits the polls of the sweep, which reads no votes.
 func checkReadyHosts(a *analysis, p *promiseResult) {
 	for node, reads := range a.statusesByNode {
+		reads = reads[:sort.Search(len(reads), func(index int) bool { return reads[index].StartMS >= a.SweepStartMS })]
 		for start, end := 0, 0; a.Nodes[node].Role == roleChecker && start < len(reads); start = end + 1 {
 			for end = start; end < len(reads) && reads[end].Body.Ready; {
 				end++

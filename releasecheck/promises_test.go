@@ -366,3 +366,16 @@ func FuzzVerifiersNeverPanic(fuzzer *testing.F) {
 		_, _, _ = f.verifyAccountProof(&sealed.header, f.Accounts[0].Address, data)
 	})
 }
+
+// No votes are read for the blocks between a host's last poll and the sweep, so they form no series to check.
+func TestReadyHostNeedsNoVoteForBlocksFirstReportedInTheSweep(t *testing.T) {
+	f := newFixture(2)
+	f.Votes = f.Votes[:1]
+	f.Statuses = slices.DeleteFunc(f.Statuses, func(read StatusRead) bool { return read.Node == 1 && read.Body.FinalNumber > 1 })
+	f.addStatus(1, fixtureSweepMS, 6)
+	for _, promise := range mustCheckRecord(t, f.Record).Promises {
+		if promise.Name == "ready_host_votes" && promise.CheckedCount > 0 {
+			t.Errorf("%+v", promise)
+		}
+	}
+}
