@@ -10,3 +10,5 @@ Each area's changed tests were compared with the old ones, by reading, in an ind
 | Membership | The planted bug `producers_choose_notices` gets 48 seeds, and the ordinary run 12 | Open |
 
 Nobody checked the responses in this table, or the changes to `internal/producer/missing_history_test.go`, `internal/producer/host_test.go` and `internal/ledger/query`.
+
+**`gateway-faults` is a quiet step.** It compares the p99 of two windows of about 3 s, and failed once (931 ms against a bound of 688) while it shared the machine with the race tests, the planted bugs and a build outside CI. Contention is the inferred cause. Its expectations are unchanged. Nobody else has checked this change.
